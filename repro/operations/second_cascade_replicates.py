@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, run_scenario
+from fleet import Fleet, check_equal, run_scenario
 from support import JOB_SQL
 
 LINE_SQL = """
@@ -30,7 +30,9 @@ def rebuild_parent_twice(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("a", "INSERT INTO line VALUES (3, 1)")
     if not is_control:
         fleet.execute_sql("a", REBUILD_SQL)  # The trigger.
-    fleet.run_command("repair", "a")
+    fleet.run_command("repair", "a", expected_code=0 if is_control else 1)
+    if not is_control:  # The outbox cannot distinguish the second cascade from a DELETE.
+        check_equal(fleet.query_rows("a", "SELECT id FROM local_absent_line"), [(3,)], "local_absent_line")
     fleet.sync_all()
     fleet.check_all_devices("SELECT id FROM line", [(1,), (2,), (3,)])
 

@@ -52,7 +52,7 @@ public enum RecordKind {
     return (int) (operation >> KIND_BITS);
   }
 
-  long toOperation(int id) {
+  public long toOperation(int id) {
     return (long) id << KIND_BITS | code;
   }
 

@@ -12,6 +12,7 @@ import io.syncline.storage.conflict.SiteWrite.Loss;
 import io.syncline.storage.row.StoredRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -322,6 +323,18 @@ public final class ConflictDetector {
     return values;
   }
 
+  /** Returns null also if a client has dropped or altered the table, which must not stop a seal. */
+  private @Nullable List<Value> findStoredValues(RowKey key) {
+    try {
+      return storedRows.findValues(key);
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
   /** Returns the value in {@code cell}, or else in the table, or else NULL. */
   private Value findValue(RowKey key, int columnId, @Nullable Cell cell) {
     if (cell != null && cell.value() != null) {
@@ -329,7 +342,7 @@ public final class ConflictDetector {
     }
     if (!key.equals(storedKey)) {
       storedKey = key;
-      storedValues = storedRows.findValues(key);
+      storedValues = findStoredValues(key);
     }
     int index =
         Collections.binarySearch(

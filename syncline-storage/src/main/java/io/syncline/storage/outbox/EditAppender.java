@@ -3,6 +3,7 @@ package io.syncline.storage.outbox;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.capture.RecordKind;
@@ -51,6 +52,20 @@ final class EditAppender {
       }
     }
     appendRecord(endKind, table.getId(), endValues);
+  }
+
+  /** Makes the update whose start ends at {@code startSequence} write {@code cell}. */
+  void replacePriorCell(long startSequence, ColumnValue cell) {
+    database.execute(
+        Text.format(
+            """
+            UPDATE %1$s SET operation = ?, v0 = ? WHERE sequence = (
+              SELECT sequence FROM %1$s WHERE sequence <= ? AND operation = ? ORDER BY sequence DESC)""",
+            OutboxSql.TABLE),
+        RecordKind.CELL.toOperation(cell.columnId()),
+        cell.value(),
+        startSequence,
+        RecordKind.PRIOR_CELL.toOperation(cell.columnId()));
   }
 
   private void appendRecord(RecordKind kind, int id, List<Value> values) {

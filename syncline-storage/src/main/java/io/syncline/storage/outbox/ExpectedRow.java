@@ -3,11 +3,14 @@ package io.syncline.storage.outbox;
 import io.syncline.core.value.Value;
 import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What one row holds if exactly the writes with an end record took place. */
 final class ExpectedRow {
@@ -19,12 +22,19 @@ final class ExpectedRow {
   /** Columns in which a later write found the value of an unfinished update. */
   private final Set<Integer> missedColumnIds = new HashSet<>();
 
+  /** By column id, its latest updates that ended without recording the new value, oldest first. */
+  private final Map<Integer, List<UnrecordedCell>> unrecordedCells = new HashMap<>();
+
+  private @Nullable CapturedWrite openStart;
   private boolean isStarted;
   private boolean exists;
   private boolean hasMissedDelete;
 
+  private record UnrecordedCell(long startSequence, Value priorValue) {}
+
   /** Takes the row's starts and ends in sequence order. */
   void applyWrite(CapturedWrite write) {
+    trackUnrecordedCells(write);
     boolean isKeyFree = write.kind() == RecordKind.INSERT_START && write.priorValues() == null;
     if (!isStarted) {
       isStarted = true;
@@ -44,6 +54,27 @@ final class ExpectedRow {
       hasMissedDelete = true;
     }
     write.values().forEach(value -> knownValues.put(value.columnId(), value.value()));
+  }
+
+  private void trackUnrecordedCells(CapturedWrite write) {
+    write.values().forEach(value -> unrecordedCells.remove(value.columnId()));
+    CapturedWrite start = openStart;
+    openStart = write.kind() == RecordKind.UPDATE_START ? write : null;
+    if (write.kind() == RecordKind.UPDATE_END && start != null && start.priorValues() != null) {
+      for (ColumnValue prior : start.priorValues()) {
+        unrecordedCells
+            .computeIfAbsent(prior.columnId(), id -> new ArrayList<>())
+            .add(new UnrecordedCell(start.sequence(), prior.value()));
+      }
+    }
+  }
+
+  /** Returns the sequence of the start of the finished update that wrote {@code stored}. */
+  Optional<Long> findWritingUpdate(ColumnValue stored) {
+    return unrecordedCells.getOrDefault(stored.columnId(), List.of()).stream()
+        .filter(cell -> !cell.priorValue.equals(stored.value()))
+        .map(UnrecordedCell::startSequence)
+        .max(Long::compare);
   }
 
   private void applyStart(CapturedWrite start) {

@@ -6,11 +6,10 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
-import io.syncline.storage.capture.CapturedTable;
+import io.syncline.storage.capture.CapturedNames;
 import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
-import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import io.syncline.storage.sqlite.StorageException;
@@ -39,7 +38,8 @@ final class Reconciler {
   private final Catalog catalog;
   private final long afterSequence;
   private final @Nullable EditAppender appender;
-  private final Map<String, Boolean> hasIntactCaptureByTable = new HashMap<>();
+  private final Map<Integer, Optional<String>> selectSqlByTableId = new HashMap<>();
+  private boolean hasReplacedCell;
 
   /** Without an {@code appender}, repairs are only counted. */
   Reconciler(
@@ -50,7 +50,7 @@ final class Reconciler {
     this.appender = appender;
   }
 
-  /** Returns the number of appended edits. */
+  /** Returns the number of appended or completed edits. */
   int repairRows() {
     if (areAllWritesExact()) {
       return 0;
@@ -63,6 +63,9 @@ final class Reconciler {
       for (Map.Entry<RowId, ExpectedRow> candidate : candidateRows.entrySet()) {
         appendedCount += repairRow(candidate.getKey(), candidate.getValue()) ? 1 : 0;
       }
+    }
+    if (hasReplacedCell) {
+      new OutboxEditor(database, catalog).removeWrites(0, 0); // Invalidates every read position.
     }
     return appendedCount;
   }
@@ -145,15 +148,19 @@ final class Reconciler {
     }
   }
 
-  /** Returns whether an edit was appended. */
+  /** Returns whether an edit was appended or completed. */
   private boolean repairRow(RowId rowId, ExpectedRow expected) {
     Table table = catalog.getTable(rowId.tableId);
     List<Value> key = KeyVersions.toStoredValues(table, rowId.key);
+    Optional<String> selectSql =
+        selectSqlByTableId.computeIfAbsent(
+            rowId.tableId, unused -> CapturedNames.createSelectRowSql(database, table));
+    if (selectSql.isEmpty()) {
+      return false; // A repair compares every row of a table that has lost a capture trigger.
+    }
     Optional<List<ColumnValue>> stored;
     try {
-      stored =
-          database.queryFirst(
-              CapturedTable.createSelectRowSql(table), row -> readCells(table, row), key.toArray());
+      stored = database.queryFirst(selectSql.get(), row -> readCells(table, row), key.toArray());
     } catch (StorageException e) {
       if (e.isStatementError()) {
         return false; // The table was altered outside a migration, which is reported as drift.
@@ -162,9 +169,9 @@ final class Reconciler {
     }
     if (stored.isEmpty()) {
       return expected.isExpectedToExist()
-          && tryAppendEdit(RecordKind.DELETE_END, table, key, List.of());
+          && appendEdit(RecordKind.DELETE_END, table, key, List.of());
     } else if (expected.isInsertMissing()) {
-      return tryAppendEdit(RecordKind.INSERT_END, table, key, stored.get());
+      return appendEdit(RecordKind.INSERT_END, table, key, stored.get());
     }
     List<ColumnValue> unrecordedValues = expected.findUnrecordedValues(stored.get());
     if (unrecordedValues.isEmpty()) {
@@ -177,8 +184,25 @@ final class Reconciler {
                 column ->
                     unrecordedValues.stream().anyMatch(value -> value.columnId() == column.id()));
     return isKeyRespelled
-        ? tryAppendEdit(RecordKind.INSERT_END, table, key, stored.get())
-        : tryAppendEdit(RecordKind.UPDATE_END, table, key, unrecordedValues);
+        ? appendEdit(RecordKind.INSERT_END, table, key, stored.get())
+        : recordValues(table, key, expected, unrecordedValues);
+  }
+
+  /** Writes each value into the records of its update if possible, so that it keeps its time. */
+  private boolean recordValues(
+      Table table, List<Value> key, ExpectedRow expected, List<ColumnValue> values) {
+    List<ColumnValue> remainingValues = new ArrayList<>();
+    for (ColumnValue value : values) {
+      Optional<Long> startSequence = expected.findWritingUpdate(value);
+      if (appender != null && startSequence.isPresent()) {
+        appender.replacePriorCell(startSequence.get(), value);
+        hasReplacedCell = true;
+      } else {
+        remainingValues.add(value);
+      }
+    }
+    return remainingValues.isEmpty()
+        || appendEdit(RecordKind.UPDATE_END, table, key, remainingValues);
   }
 
   private static List<ColumnValue> readCells(Table table, Statement row) {
@@ -189,13 +213,9 @@ final class Reconciler {
     return values;
   }
 
-  /** Returns false if DDL outside a migration can have caused the difference. */
-  private boolean tryAppendEdit(
+  /** Returns true, as the result of {@link #repairRow}. */
+  private boolean appendEdit(
       RecordKind kind, Table table, List<Value> key, List<ColumnValue> values) {
-    if (!hasIntactCaptureByTable.computeIfAbsent(
-        table.getName(), new SchemaBaseline(database)::hasIntactCapture)) {
-      return false;
-    }
     if (appender != null) {
       appender.appendEdit(kind, table, key, values);
     }

@@ -36,14 +36,23 @@ final class DropCascades {
   private final ReferenceReplica reference;
   private final SchemaInspection inspection;
   private final List<ForeignKey> foreignKeys = new ArrayList<>();
+  private final List<SchemaObject> publishedTriggers = new ArrayList<>();
 
-  /** The outbox records of one cascade, including the writes that it caused in turn. */
+  /**
+   * The outbox records of one cascade, including the writes that it caused in turn.
+   *
+   * @param isAmbiguous whether it is either a further DROP TABLE or an application's own statement
+   */
   record Cascade(
       ForeignKey foreignKey,
-      long afterSequence,
+      CascadeCandidate.Prefix prefix,
       long lastSequence,
-      long wallMillis,
-      long rowCount) {
+      long rowCount,
+      boolean isAmbiguous) {
+    long afterSequence() {
+      return prefix.afterSequence();
+    }
+
     @Override
     public String toString() {
       return Text.format(
@@ -75,6 +84,9 @@ final class DropCascades {
           MigrationPlanner.createEmptyCopy(
               schema.getMigrations().subList(0, schema.getVersion()))) {
         tables.forEach(table -> foreignKeys.addAll(listForeignKeys(published, table)));
+        SchemaObject.readApplicationObjects(published).stream()
+            .filter(SchemaObject::isTrigger)
+            .forEach(publishedTriggers::add);
       }
     }
   }
@@ -82,7 +94,8 @@ final class DropCascades {
   List<Cascade> findCascades() {
     return foreignKeys.stream()
         .filter(foreignKey -> inspection.mayBeDropped(foreignKey.parent))
-        .flatMap(foreignKey -> database.callInSnapshot(() -> findCascade(foreignKey)).stream())
+        .flatMap(
+            foreignKey -> database.callInSnapshot(() -> findCascadesOfKey(foreignKey)).stream())
         .toList();
   }
 
@@ -144,64 +157,76 @@ final class DropCascades {
 
   /**
    * Of several statements that left no referring row, the cascade is the one that changed a merged
-   * referring row, or else the largest.
+   * referring row, or else the largest. Each other one that changed a referring row is ambiguous.
    */
-  private Optional<Cascade> findCascade(ForeignKey foreignKey) {
+  private List<Cascade> findCascadesOfKey(ForeignKey foreignKey) {
+    List<CascadeCandidate> candidates = new ArrayList<>(findCandidates(foreignKey));
+    candidates.sort(
+        Comparator.comparing((CascadeCandidate candidate) -> candidate.minStartSequence < 0)
+            .thenComparingLong(candidate -> candidate.rowCount)
+            .reversed());
+    List<Cascade> cascades = new ArrayList<>();
+    for (CascadeCandidate candidate : candidates) {
+      if (cascades.isEmpty() || candidate.minStartSequence != ParentRows.NEVER) {
+        cascades.add(
+            new Cascade(
+                foreignKey,
+                candidate.inferPrefix(),
+                candidate.lastSequence,
+                candidate.rowCount,
+                !cascades.isEmpty()));
+      }
+    }
+    return cascades;
+  }
+
+  /** Returns the statements that left no referring row, newest first. */
+  private Deque<CascadeCandidate> findCandidates(ForeignKey foreignKey) {
     ReferringRows rows = new ReferringRows(database, reference, foreignKey);
-    Set<Long> referringMillis = new HashSet<>();
-    boolean hasTrigger =
-        SchemaObject.readApplicationObjects(database).stream()
-            .anyMatch(
-                object ->
-                    object.isTrigger()
-                        && !object.isLocal()
-                        && object.belongsTo(foreignKey.child.getName()));
-    Deque<Cascade> candidates = new ArrayDeque<>();
+    CascadeTriggers beforeTriggers = new CascadeTriggers(publishedTriggers, foreignKey, false);
+    CascadeTriggers afterTriggers = new CascadeTriggers(publishedTriggers, foreignKey, true);
+    List<Long> prefixSequences = new ArrayList<>();
+    long[] previousMillis = {0};
+    Deque<CascadeCandidate> candidates = new ArrayDeque<>();
     new OutboxEditor(database, schema.getCatalog())
         .forEachWrite(
             0,
             Long.MAX_VALUE,
             write -> {
               long startSequence = rows.trackWrite(write);
-              Cascade current =
+              CascadeCandidate current =
                   !candidates.isEmpty() && candidates.element().wallMillis == write.wallMillis()
                       ? candidates.pop()
                       : null;
               discardCandidates(candidates, startSequence);
               Optional.ofNullable(current).ifPresent(candidates::push);
-              boolean isAction = isAction(foreignKey, write);
-              if (isAction && startSequence < 0) {
-                referringMillis.add(write.wallMillis());
+              if (write.wallMillis() != previousMillis[0]) {
+                previousMillis[0] = write.wallMillis();
+                prefixSequences.clear();
               }
-              Cascade last = candidates.peek();
-              if (last != null
-                  && last.wallMillis == write.wallMillis()
-                  && (isAction || hasTrigger)) {
-                candidates.pop();
-                candidates.push(
-                    new Cascade(
-                        foreignKey,
-                        last.afterSequence,
-                        write.lastSequence(),
-                        last.wallMillis,
-                        last.rowCount + (isAction ? 1 : 0)));
-              } else if (isAction) {
-                candidates.push(
-                    new Cascade(
-                        foreignKey,
-                        write.afterSequence(),
-                        write.lastSequence(),
-                        write.wallMillis(),
-                        1));
+              if (isAction(foreignKey, write)) {
+                prefixSequences.removeIf(sequence -> sequence >= write.afterSequence());
+                if (current == null) {
+                  candidates.push(new CascadeCandidate(write, startSequence, prefixSequences));
+                } else {
+                  current.addAction(write, startSequence, prefixSequences.size());
+                }
+                prefixSequences.clear();
+              } else if (write.parentTableId() == 0) {
+                if (current != null && afterTriggers.canCauseWrite(write)) {
+                  current.lastSequence = write.lastSequence();
+                }
+                if (beforeTriggers.canCauseWrite(write)) {
+                  prefixSequences.add(write.afterSequence());
+                } else {
+                  prefixSequences.clear();
+                }
               }
             });
     if (!candidates.isEmpty()) {
       discardCandidates(candidates, rows.findOldestStart(inspection.isIntact(foreignKey.child)));
     }
-    return candidates.stream()
-        .max(
-            Comparator.comparing((Cascade cascade) -> referringMillis.contains(cascade.wallMillis))
-                .thenComparingLong(Cascade::rowCount));
+    return candidates;
   }
 
   /** Returns whether {@code write} can be the ON DELETE action of {@code foreignKey}. */
@@ -222,7 +247,7 @@ final class DropCascades {
   }
 
   /** Discards the statements that a row outlasted, which referred from {@code startSequence} on. */
-  private static void discardCandidates(Deque<Cascade> candidates, long startSequence) {
+  private static void discardCandidates(Deque<CascadeCandidate> candidates, long startSequence) {
     while (!candidates.isEmpty() && candidates.element().afterSequence >= startSequence) {
       candidates.pop();
     }

@@ -14,6 +14,12 @@ final class RemovedWrites {
   /** Stands for the whole row, which an INSERT or a DELETE writes. */
   static final int ALL_COLUMNS = -1;
 
+  /** Marks a row whose write can also be an application's own statement. */
+  static final int AMBIGUOUS_MARKER = -2;
+
+  /** Marks a row whose write matches a trigger's writes for the other rows of a cascade. */
+  static final int INFERRED_MARKER = -3;
+
   private final Database database;
   private final OutboxEditor editor;
   private final Set<Integer> tableIds = new HashSet<>();
@@ -31,6 +37,19 @@ final class RemovedWrites {
   void removeWrites(long afterSequence, long lastSequence) {
     editor.forEachWrite(afterSequence, lastSequence, this::addWrite);
     editor.removeWrites(afterSequence, lastSequence);
+  }
+
+  void removeCascade(DropCascades.Cascade cascade) {
+    editor.forEachWrite(
+        cascade.afterSequence(),
+        cascade.isAmbiguous() ? cascade.lastSequence() : cascade.prefix().lastSequence(),
+        write ->
+            addColumnId(
+                write,
+                cascade.isAmbiguous() || cascade.prefix().isAmbiguous()
+                    ? AMBIGUOUS_MARKER
+                    : INFERRED_MARKER));
+    removeWrites(cascade.afterSequence(), cascade.lastSequence());
   }
 
   boolean containsTable(Table table) {
@@ -59,11 +78,15 @@ final class RemovedWrites {
     tableIds.add(write.table().getId());
     boolean isUpdate = write.operation() == OutboxEditor.Operation.UPDATE;
     for (int columnId : isUpdate ? write.values().keySet() : Set.of(ALL_COLUMNS)) {
-      database.execute(
-          "INSERT OR IGNORE INTO temp._syncline_removed VALUES (?, ?, ?)",
-          write.table().getId(),
-          write.key().getBytes(),
-          columnId);
+      addColumnId(write, columnId);
     }
+  }
+
+  private void addColumnId(OutboxEditor.Write write, int columnId) {
+    database.execute(
+        "INSERT OR IGNORE INTO temp._syncline_removed VALUES (?, ?, ?)",
+        write.table().getId(),
+        write.key().getBytes(),
+        columnId);
   }
 }

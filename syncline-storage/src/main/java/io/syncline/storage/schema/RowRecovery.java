@@ -53,6 +53,7 @@ final class RowRecovery {
   private final RowCopies supersededRows;
   private final RowCopies oversizedRows;
   private final RowCopies unverifiedRows;
+  private final RowCopies absentRows;
   private final Set<String> unverifiedReasons = new LinkedHashSet<>();
   private SuspectedLoss suspectedLoss;
   private boolean hadCaptureGap;
@@ -83,6 +84,7 @@ final class RowRecovery {
     supersededRows = new RowCopies(database, table, "local_superseded_");
     oversizedRows = new RowCopies(database, table, "local_oversized_");
     unverifiedRows = new RowCopies(database, table, "local_unverified_");
+    absentRows = new RowCopies(database, table, "local_absent_");
   }
 
   /** Examines every row of a table that lost its capture or its definition. */
@@ -173,16 +175,7 @@ final class RowRecovery {
               "%,d rows of %s have later writes from other sites, which win; %s keeps this site's values",
               supersededRows.getRowCount(), table.getName(), supersededRows.getName()));
     }
-    if (unverifiedRows.getRowCount() > 0) {
-      (needsDecision ? context.report.problems() : actions)
-          .add(
-              Text.format(
-                  "cannot tell whether %,d rows of %s have missed writes: %s. %s keeps them as they were; sync, then repeat any intended write with `syncline sql`",
-                  unverifiedRows.getRowCount(),
-                  table.getName(),
-                  String.join("; ", unverifiedReasons),
-                  unverifiedRows.getName()));
-    }
+    reportUnverifiedRows();
     if (unverifiedCellCount > 0) {
       String problem =
           Text.format(
@@ -193,6 +186,40 @@ final class RowRecovery {
       }
       context.report.problems().add(problem);
     }
+  }
+
+  private void reportUnverifiedRows() {
+    List<String> messages = new ArrayList<>();
+    if (unverifiedRows.getRowCount() > 0) {
+      messages.add(
+          Text.format(
+              "cannot tell whether %,d rows of %s have missed writes: %s. %s keeps them as they were; sync, then repeat any intended write with `syncline sql`",
+              unverifiedRows.getRowCount(),
+              table.getName(),
+              String.join("; ", unverifiedReasons),
+              unverifiedRows.getName()));
+    }
+    if (absentRows.getRowCount() > 0) {
+      needsDecision = true;
+      messages.add(
+          Text.format(
+              "%1$s lists %2$,d restored rows that either the schema change or a DELETE had removed; to delete them on every site, pass this to `syncline sql`: DELETE FROM %3$s WHERE (%4$s) IN (SELECT %4$s FROM %5$s)",
+              absentRows.getName(),
+              absentRows.getRowCount(),
+              quoteIdentifier(table.getName()),
+              joinKeyNames(),
+              quoteIdentifier(absentRows.getName())));
+    }
+    if (!messages.isEmpty()) {
+      (needsDecision ? context.report.problems() : context.report.actions())
+          .add(String.join(". ", messages));
+    }
+  }
+
+  private String joinKeyNames() {
+    return table.getKeyColumns().stream()
+        .map(column -> quoteIdentifier(column.name()))
+        .collect(Collectors.joining(", "));
   }
 
   /** Passes the key of each row that satisfies the SQL {@code condition} to {@code consumer}. */
@@ -226,10 +253,7 @@ final class RowRecovery {
   private void restoreConvertedKey(RowKey key) {
     List<Column> columns = table.getKeyColumns();
     List<Value> values = KeyVersions.toStoredValues(table, key);
-    String names =
-        columns.stream()
-            .map(column -> quoteIdentifier(column.name()))
-            .collect(Collectors.joining(", "));
+    String names = joinKeyNames();
     for (Affinity affinity : Affinity.values()) {
       List<Value> converted =
           IntStream.range(0, values.size())
@@ -256,12 +280,20 @@ final class RowRecovery {
     List<Value> values = rows.findValues(key);
     Set<Integer> revertedIds = context.removedWrites.findColumnIds(table, key);
     boolean isRowReverted = revertedIds.contains(RemovedWrites.ALL_COLUMNS);
+    boolean isAmbiguous = revertedIds.contains(RemovedWrites.AMBIGUOUS_MARKER);
+    if (values != null && (isAmbiguous || revertedIds.contains(RemovedWrites.INFERRED_MARKER))) {
+      keepUnverifiedRow(key, "their writes were undone as part of a DROP TABLE");
+      needsDecision |= isAmbiguous;
+    }
     if (expected.isReplaced()) {
       recoverReplacedRow(expected, values);
     } else if (values == null) {
       if (expected.isVisible()) {
         recoverAbsentRow(
             expected, loss.isWholeTable() || isRowReverted || suspectedLoss.hasLostRows());
+        if (isRowReverted ? isAmbiguous : suspectedLoss.isAmbiguous()) {
+          absentRows.keepRow(key);
+        }
       }
     } else if (expected.isVisible()) {
       recoverCells(

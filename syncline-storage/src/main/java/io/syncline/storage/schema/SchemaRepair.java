@@ -8,6 +8,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.storage.capture.Capture;
+import io.syncline.storage.capture.CapturedNames;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.row.UnsealedRows;
@@ -303,7 +304,7 @@ public final class SchemaRepair {
         throw new ReferenceNeededException(
             cascade.foreignKey().child().getName(), cascade.toString());
       } else if (!reference.isEmpty()) {
-        removedWrites.removeWrites(cascade.afterSequence(), cascade.lastSequence());
+        removedWrites.removeCascade(cascade);
       }
       report
           .actions()
@@ -360,18 +361,25 @@ public final class SchemaRepair {
   private void undoRenames(Database emptyCopy, Catalog catalog, Set<String> gapTables) {
     SchemaInspection inspection = schema.inspectSchema();
     List<Table> renamedTables = new ArrayList<>();
+    List<Table> legacyTables =
+        catalog.getLiveTables().stream()
+            .filter(table -> CapturedNames.hasLegacyRename(database, table))
+            .toList();
     List<Table> tables =
         catalog.getLiveTables().stream()
             .filter(table -> !gapTables.contains(table.getName()))
             .toList();
     for (Table table : tables) {
       if (inspection.isRenamed(table.getName())) {
-        renameTable(inspection.findPresentName(table.getName()), "_syncline_" + table.getId());
+        renameTable(
+            inspection.findPresentName(table.getName()),
+            "_syncline_" + table.getId(),
+            legacyTables.contains(table));
         renamedTables.add(table);
       }
     }
     for (Table table : renamedTables) {
-      renameTable("_syncline_" + table.getId(), table.getName());
+      renameTable("_syncline_" + table.getId(), table.getName(), legacyTables.contains(table));
       report
           .actions()
           .add(
@@ -461,9 +469,15 @@ public final class SchemaRepair {
                 .toList());
   }
 
-  private void renameTable(String name, String newName) {
-    database.executeScript(
-        Text.format(
-            "ALTER TABLE %s RENAME TO %s", quoteIdentifier(name), quoteIdentifier(newName)));
+  private void renameTable(String name, String newName, boolean isLegacy) {
+    long previousSetting = database.queryLong("SELECT * FROM pragma_legacy_alter_table");
+    database.executeScript("PRAGMA legacy_alter_table = " + isLegacy);
+    try {
+      database.executeScript(
+          Text.format(
+              "ALTER TABLE %s RENAME TO %s", quoteIdentifier(name), quoteIdentifier(newName)));
+    } finally {
+      database.executeScript("PRAGMA legacy_alter_table = " + previousSetting);
+    }
   }
 }

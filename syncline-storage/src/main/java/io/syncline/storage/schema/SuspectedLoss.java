@@ -4,8 +4,10 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,13 +16,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the differences that DDL explains as well as missed writes do: the rows that a recreated
  * table never got or that an uncaptured cascade deleted, and the values of a column that was added
- * again. They count as writes only if at least as many comparable rows or values are unchanged.
+ * again. None of them counts as a write.
  */
 final class SuspectedLoss {
   private final Table table;
   private final Cause cause;
-  private final long[] clearedCounts;
-  private final long[] retainedCounts;
+  private final Set<Column> clearedColumns = new HashSet<>();
   private long absentRowCount;
   private long presentRowCount;
   private long unchangedRowCount;
@@ -45,8 +46,6 @@ final class SuspectedLoss {
   SuspectedLoss(Table table, Cause cause) {
     this.table = table;
     this.cause = cause;
-    clearedCounts = new long[table.getCellColumns().size()];
-    retainedCounts = new long[clearedCounts.length];
   }
 
   /**
@@ -76,8 +75,9 @@ final class SuspectedLoss {
                 ? row.matchesAfterMigration(column, values).orElse(true)
                 : cell.value() == null || value.equals(cell.value());
         isUnchanged &= isEqual;
-        clearedCounts[index] += !isEqual && isInitialValue(column, value) ? 1 : 0;
-        retainedCounts[index] += isEqual && !isInitialValue(column, value) ? 1 : 0;
+        if (!isEqual && isInitialValue(column, value)) {
+          clearedColumns.add(column);
+        }
       }
     }
     presentRowCount += isExposed ? 1 : 0;
@@ -85,12 +85,13 @@ final class SuspectedLoss {
   }
 
   boolean hasLostRows() {
-    return absentRowCount > (cause.hasRenamedOriginal ? 0 : unchangedRowCount);
+    return absentRowCount > 0;
   }
 
   /** In a table that is no copy of the replicated one, a row with the same key is unrelated. */
   boolean isLostValue(Column column, Value value) {
-    return (cause.isRecreated && hasLostRows())
+    return (cause.isRecreated
+            && absentRowCount > (cause.hasRenamedOriginal ? 0 : unchangedRowCount))
         || (isCleared(column) && isInitialValue(column, value));
   }
 
@@ -113,9 +114,8 @@ final class SuspectedLoss {
   }
 
   private boolean isCleared(Column column) {
-    int index = table.getCellColumns().indexOf(column);
     return (cause.isRedefined || cause.cascadeColumns.contains(column))
-        && clearedCounts[index] > retainedCounts[index];
+        && clearedColumns.contains(column);
   }
 
   private boolean isInitialValue(Column column, Value value) {

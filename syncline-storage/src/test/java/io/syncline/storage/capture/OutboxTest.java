@@ -30,6 +30,27 @@ class OutboxTest extends CapturedSiteTestBase {
   }
 
   @Test
+  void resetToDefaultKeepsPositionOfItsUpdate() {
+    site.migrate("ALTER TABLE job ADD COLUMN state NOT NULL DEFAULT 'new'");
+    site.executeAsMerge("INSERT INTO job(id, state) VALUES(1, 'open'), (2, 'open')");
+    site.execute(
+        """
+        UPDATE OR REPLACE job SET state = NULL WHERE id = 1;
+        UPDATE job SET a = 1;
+        UPDATE OR REPLACE job SET state = NULL, b = 2""");
+    ReadPosition position = site.outbox.createPosition(null);
+
+    assertThat(site.describeEdits())
+        .containsExactly(
+            "UPDATE job[1] state='new'",
+            "UPDATE job[1] a=1",
+            "UPDATE job[2] a=1",
+            "UPDATE job[1] b=2",
+            "UPDATE job[2] b=2 state='new'");
+    assertThat(site.outbox.revalidatePosition(position)).isFalse();
+  }
+
+  @Test
   void keepsRemainingTimestampsAfterPartialSeal() {
     site.execute("INSERT INTO job(id) VALUES(1), (2); UPDATE job SET a = a");
     site.execute(Outbox.RECORD_COMMIT_POINT_SQL);

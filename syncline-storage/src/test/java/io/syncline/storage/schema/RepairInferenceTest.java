@@ -7,9 +7,11 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
+import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -64,7 +66,9 @@ class RepairInferenceTest {
           ALTER TABLE job RENAME price TO old; ALTER TABLE job ADD price REAL; UPDATE job SET price = old / 3.0 => $ORIGINAL => 0
           CREATE TABLE j AS SELECT id, zip FROM job; $REPLACE; ALTER TABLE job ADD price INTEGER => $ORIGINAL => 1
           CREATE TABLE j$COLUMNS; INSERT INTO j SELECT id, iif(id < 3, zip + 0, zip), price FROM job; $REPLACE => $ORIGINAL => 0
-          $REBUILD; DELETE FROM job WHERE id = 1; UPDATE job SET price = NULL WHERE id = 2 => 2,'02',NULL 3,'x',30 => 0
+          $REBUILD; DELETE FROM job WHERE id = 1; UPDATE job SET price = 21 WHERE id = 2 => 1,'01',10 2,'02',21 3,'x',30 => 1
+          $REBUILD; UPDATE job SET price = NULL WHERE id = 2 => $ORIGINAL => 1
+          CREATE TABLE j$COLUMNS; INSERT INTO j SELECT * FROM job WHERE id > 1; $REPLACE => $ORIGINAL => 1
           """)
   void replicatesOnlyWhatDdlDoesNotExplain(String sql, String expectedJobs, int problemCount) {
     executeStatements(sql);
@@ -110,6 +114,77 @@ class RepairInferenceTest {
         .isEqualTo(expectedIds);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresAndListsRowsOfPossibleSecondCascade(boolean isDeleteIntended) {
+    executeStatements(
+        "$ENFORCE; $REBUILD; INSERT INTO line VALUES ('d', 1); "
+            + (isDeleteIntended ? "DELETE FROM line WHERE id = 'd'" : "$REBUILD"));
+
+    List<String> problems = fleet.repairDevice(fleet.writeReference()).problems();
+
+    assertThat(problems).singleElement().asString().contains("local_absent_line");
+    if (isDeleteIntended) {
+      executeSuggestedDelete(problems.get(0));
+    }
+    assertThat(queryConverged("SELECT count(*), sum(id = 'd') FROM line"))
+        .isEqualTo(isDeleteIntended ? "4,0" : "5,1");
+  }
+
+  /** All statements get one wall time, as if they ran within a millisecond. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          $REBUILD => 100 200 => 0
+          INSERT INTO stock VALUES (3, 5); $REBUILD => 100 200 5 => 0
+          UPDATE stock SET quantity = quantity * 2; $REBUILD => 200 400 => 0
+          $REBUILD; INSERT INTO stock VALUES (3, 5) => 100 200 5 => 0
+          UPDATE line SET job = NULL WHERE job > 1; INSERT INTO stock VALUES (3, 5); $REBUILD => 100 200 5 => 1
+          """)
+  void undoesBeforeTriggerOfCascadeAndKeepsAdjacentWrites(
+      String sql, String expectedQuantities, int problemCount) {
+    fleet.publishMigration(
+        """
+        CREATE TABLE stock(id INTEGER PRIMARY KEY, quantity INTEGER);
+        CREATE TRIGGER restock BEFORE DELETE ON line BEGIN UPDATE stock SET quantity = quantity + 1 WHERE id = 1; END""");
+    fleet.depot.getDatabase().executeScript("INSERT INTO stock VALUES (1, 100), (2, 200)");
+    queryConverged(JOBS);
+    executeStatements("$ENFORCE; " + sql);
+    executeStatements(
+        "UPDATE _syncline_outbox SET v0 = julianday() WHERE " + RecordKind.IS_START_SQL);
+
+    assertThat(fleet.repairDevice(fleet.writeReference()).problems()).hasSize(problemCount);
+
+    assertThat(queryConverged("SELECT quantity FROM stock ORDER BY id"))
+        .isEqualTo(expectedQuantities);
+    assertThat(queryConverged("SELECT count(*) FROM line")).isEqualTo("4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE job RENAME zip TO code",
+        "ALTER TABLE job RENAME id TO number",
+        "ALTER TABLE job RENAME zip TO code; ALTER TABLE job ADD zip TEXT",
+        "ALTER TABLE job RENAME TO old",
+        "PRAGMA legacy_alter_table = ON; ALTER TABLE job RENAME TO old",
+        "ALTER TABLE job RENAME TO old; CREATE TABLE job$COLUMNS"
+      })
+  void reconcilesWriteWithoutEndRecordAfterRename(String renameSql) {
+    executeStatements(
+        """
+        CREATE TEMP TRIGGER skip AFTER INSERT ON job BEGIN SELECT RAISE(IGNORE);END; \
+        INSERT INTO job VALUES (4, 'n', 4)""");
+    executeStatements(renameSql);
+    SchemaRepairTest.sendEdits(fleet.device, fleet.depot);
+
+    fleet.repairDevice(fleet.writeReference());
+
+    assertThat(queryConverged(JOBS)).isEqualTo(ORIGINAL_JOBS + " 4,'n',4");
+  }
+
   static Stream<Arguments> listMigrationsAndDrift() {
     String replacement = " FROM job; DROP TABLE job; ALTER TABLE j RENAME TO job";
     return Stream.of(
@@ -141,8 +216,11 @@ class RepairInferenceTest {
     executeStatements(drift.replace("$WRITES", writes));
     fleet.publishMigration(migration);
 
-    assertThat(fleet.repairDevice(fleet.writeReference()).problems())
-        .allMatch(problem -> problem.contains("local_unverified_line"));
+    List<String> problems = fleet.repairDevice(fleet.writeReference()).problems();
+    if (drift.startsWith("$REBUILD")) {
+      executeSuggestedDelete(problems.remove(0));
+    }
+    assertThat(problems).allMatch(problem -> problem.contains("local_unverified_line"));
 
     try (Database plain = Database.createInMemory()) {
       plain.executeScript(String.join(";", SCHEMA, writes, migration));
@@ -250,6 +328,11 @@ class RepairInferenceTest {
     assertThat(new ReplicaRepair(fleet.device).repairReplica(null).problems()).isEmpty();
 
     assertThat(queryConverged("SELECT price FROM job ORDER BY id")).isEqualTo("11 20 30");
+  }
+
+  private void executeSuggestedDelete(String problem) {
+    assertThat(problem).contains("DELETE FROM");
+    executeStatements(problem.substring(problem.indexOf("DELETE FROM")));
   }
 
   private static void waitForNextMillisecond() {

@@ -48,7 +48,8 @@ class RowRecoveryPropertyTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.range(0, SEED_COUNT);
+    // Seed 493 seals a conflicting edit of a dropped table.
+    return LongStream.concat(LongStream.range(0, SEED_COUNT), LongStream.of(493));
   }
 
   /** The reference can lag, be ahead by late edits, and be ahead by transforms. */

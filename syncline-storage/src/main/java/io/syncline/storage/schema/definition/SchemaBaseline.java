@@ -80,25 +80,6 @@ public final class SchemaBaseline {
     }
   }
 
-  /**
-   * Returns false after a client has dropped or renamed the table, or renamed one of its columns.
-   */
-  public boolean hasIntactCapture(String tableName) {
-    Map<String, Entry> entries = readEntries();
-    entries
-        .entrySet()
-        .removeIf(
-            entry ->
-                !entry.getKey().startsWith("trigger ")
-                    || !isCaptureObject(entry.getKey())
-                    || !SqlText.isSameName(entry.getValue().tableName(), tableName));
-    for (SchemaObject object : SchemaObject.readAll(database)) {
-      entries.computeIfPresent(
-          object.getKey(), (key, entry) -> entry.matches(object) ? null : entry);
-    }
-    return entries.isEmpty();
-  }
-
   /** Returns whether all of sqlite_schema is as it was when it had nothing to report. */
   public boolean isSchemaVerified() {
     return database.queryLong(
