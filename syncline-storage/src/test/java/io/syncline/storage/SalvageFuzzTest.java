@@ -228,6 +228,7 @@ class SalvageFuzzTest {
   /** Restores random backups, older and newer ones, between transactions and seals. */
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @ValueSource(ints = 18)
   void sealsAndRedatesNothingInRepeatedRestores(int seed) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     List<Path> backupFiles = new ArrayList<>();

@@ -21,6 +21,7 @@ public final class ClockHistory {
   private List<Gap> gaps = new ArrayList<>();
   private long previousWallMillis = MIN_PLAUSIBLE_MILLIS;
   private boolean isAfterEvent = true;
+  private @Nullable ClockEvent lastAcceptance;
 
   /** Adds the wall time of the edit at {@code sequence}. Edits and events are added in order. */
   public void addEditTime(long sequence, long wallMillis) {
@@ -38,10 +39,27 @@ public final class ClockHistory {
         spans.isEmpty()
             ? OptionalLong.empty()
             : spans.get(spans.size() - 1).end.sample().measureStep(event.sample());
-    spans.add(new Span(gaps, event, stepMillis));
+    spans.add(new Span(gaps, confirmByUptime(event), stepMillis));
+    lastAcceptance = event.kind() == Kind.ACCEPTANCE ? event : lastAcceptance;
     gaps = new ArrayList<>();
     previousWallMillis = event.sample().wallMillis();
     isAfterEvent = true;
+  }
+
+  /** An unconfirmed refusal counts if this site's own uptime has measured the same offset. */
+  private ClockEvent confirmByUptime(ClockEvent event) {
+    boolean isConfirmed =
+        event.kind() == Kind.UNCONFIRMED_REFUSAL
+            && lastAcceptance != null
+            && lastAcceptance.predictOffset(event.sample()).stream()
+                .anyMatch(
+                    millis ->
+                        Math.abs(millis - event.offsetMillis())
+                            <= StepSolver.MATCH_TOLERANCE_MILLIS);
+    return isConfirmed
+        ? new ClockEvent(
+            event.sequence(), Kind.CONFIRMED_REFUSAL, event.sample(), event.offsetMillis())
+        : event;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.syncline.storage.salvage;
 
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
 import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.capture.RecordKind;
@@ -35,7 +36,10 @@ final class OutboxInterleaver {
     final long afterSequence;
     final long wallMillis;
     long lastSequence;
-    long errorMillis;
+
+    /** The estimated true time, by which the items of the two files are ordered. */
+    long orderMillis;
+
     long contentHash;
     long eventId;
 
@@ -44,14 +48,11 @@ final class OutboxInterleaver {
       this.afterSequence = afterSequence;
       this.wallMillis = wallMillis;
       lastSequence = afterSequence;
+      orderMillis = wallMillis;
     }
 
     ItemKey getKey() {
       return new ItemKey(wallMillis, contentHash);
-    }
-
-    long getCorrectedMillis() {
-      return wallMillis - errorMillis;
     }
   }
 
@@ -79,7 +80,7 @@ final class OutboxInterleaver {
         DELETE FROM main._syncline_outbox;
         DELETE FROM main._syncline_commit_point;
         DELETE FROM main._syncline_clock_event""");
-    List<Item> items = mergeItems(readItems(TARGET_PREFIX), readItems(SOURCE_PREFIX));
+    List<Item> items = mergeItems(readTargetItems(), readSourceItems());
     lastSequence = computeStartSequence(items);
     database.execute(
         "INSERT INTO main._syncline_outbox(sequence, operation) VALUES (?, 0)", lastSequence);
@@ -91,6 +92,29 @@ final class OutboxInterleaver {
       }
     }
     TABLE_NAMES.forEach(name -> database.executeScript("DROP TABLE " + TARGET_PREFIX + name));
+  }
+
+  /** No item is later than its successor, so a fast clock does not put the source's edits first. */
+  private List<Item> readTargetItems() {
+    List<Item> items = readItems(TARGET_PREFIX);
+    for (int index = items.size() - 2; index >= 0; index--) {
+      Item item = items.get(index);
+      item.orderMillis = Math.min(item.orderMillis, items.get(index + 1).orderMillis);
+    }
+    return items;
+  }
+
+  /** No item is earlier than what its site had sealed or received, even under a slow clock. */
+  private List<Item> readSourceItems() {
+    List<Item> items = readItems(SOURCE_PREFIX);
+    for (Item item : items) {
+      long seenClock =
+          database.queryLong(
+              "SELECT clock FROM source._syncline_commit_point WHERE sequence <= ? ORDER BY sequence DESC",
+              item.afterSequence);
+      item.orderMillis = Math.max(item.orderMillis, Timestamp.toEpochMillis(seenClock));
+    }
+    return items;
   }
 
   private List<Item> readItems(String tablePrefix) {
@@ -119,7 +143,7 @@ final class OutboxInterleaver {
           }
         });
     for (Item item : items) {
-      item.errorMillis =
+      item.orderMillis -=
           database.queryLong(
               """
               SELECT error_millis FROM main._syncline_restamped_range
@@ -156,7 +180,7 @@ final class OutboxInterleaver {
           && (isShared
               ? !mergedKeys.contains(item.getKey())
               : !sharedKeys.contains(remaining.element().getKey())
-                  && remaining.element().getCorrectedMillis() < item.getCorrectedMillis())) {
+                  && remaining.element().orderMillis < item.orderMillis)) {
         mergedKeys.add(remaining.element().getKey());
         merged.add(remaining.remove());
       }

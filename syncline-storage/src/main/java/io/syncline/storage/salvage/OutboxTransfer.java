@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Appends the unsealed edits of one file of a site to the outbox of another, with their wall times,
+ * Adds the unsealed edits of one file of a site to the outbox of another, with their wall times,
  * commit points and clock evidence. The target's tables do not show them yet.
  */
 final class OutboxTransfer {
@@ -35,10 +35,10 @@ final class OutboxTransfer {
       return false;
     }
     outbox.reconcileRows(target.getSchema().getCatalog());
-    if (hasStartRecordAfter(database, commonSequence.get())) {
-      new OutboxInterleaver(database).interleaveRecords();
+    if (outbox.isEmpty()) {
+      replaceRecords(database, commonSequence.get());
     } else {
-      appendRecordsAfter(database, outbox, commonSequence.get());
+      new OutboxInterleaver(database).interleaveRecords();
     }
     outbox.markReconciled();
     outbox.recordSchemaVersion(target.getSchema().getVersion());
@@ -46,47 +46,28 @@ final class OutboxTransfer {
     return true;
   }
 
-  private static void appendRecordsAfter(Database database, Outbox outbox, long afterSequence) {
-    if (outbox.isEmpty()) {
-      // Restamped ranges and seen rows refer to the sequences of the source.
-      for (String name :
-          List.of("outbox", "commit_point", "clock_event", "restamped_range", "seen")) {
-        database.execute("DELETE FROM main._syncline_" + name);
-      }
-      database.execute(
-          "INSERT INTO main._syncline_outbox(sequence, operation) VALUES (?, 0)", afterSequence);
-      database.executeScript(
-          """
-          INSERT INTO main._syncline_restamped_range SELECT * FROM source._syncline_restamped_range;
-          INSERT INTO main._syncline_seen SELECT * FROM source._syncline_seen""");
+  /** Keeps the sequences of the source, to which its restamped ranges and seen rows refer. */
+  private static void replaceRecords(Database database, long afterSequence) {
+    for (String name :
+        List.of("outbox", "commit_point", "clock_event", "restamped_range", "seen")) {
+      database.execute("DELETE FROM main._syncline_" + name);
     }
-    long offset = outbox.getLastSequence() - afterSequence;
+    database.executeScript(
+        """
+        INSERT INTO main._syncline_restamped_range SELECT * FROM source._syncline_restamped_range;
+        INSERT INTO main._syncline_seen SELECT * FROM source._syncline_seen""");
     for (String sql :
         List.of(
-            "INSERT INTO main._syncline_outbox SELECT sequence + ?2, "
-                + RECORD_COLUMNS
-                + " FROM source._syncline_outbox WHERE sequence > ?1",
+            "INSERT INTO main._syncline_outbox(sequence, operation) VALUES (?1, 0)",
+            "INSERT INTO main._syncline_outbox SELECT * FROM source._syncline_outbox WHERE sequence > ?1",
             """
-            REPLACE INTO main._syncline_commit_point SELECT max(sequence, ?1) + ?2, clock, schema_version
+            REPLACE INTO main._syncline_commit_point SELECT max(sequence, ?1), clock, schema_version
             FROM source._syncline_commit_point ORDER BY sequence""",
-            Text.format(
-                """
-            INSERT INTO main._syncline_clock_event SELECT NULL, max(sequence, ?1) + ?2, %s
-            FROM source._syncline_clock_event WHERE (sequence, kind, wall_millis) NOT IN (
-              SELECT sequence, kind, wall_millis FROM main._syncline_clock_event) ORDER BY id""",
-                EVENT_COLUMNS))) {
-      database.execute(sql, afterSequence, offset);
+            "INSERT INTO main._syncline_clock_event SELECT NULL, max(sequence, ?1), "
+                + EVENT_COLUMNS
+                + " FROM source._syncline_clock_event ORDER BY id")) {
+      database.execute(sql, afterSequence);
     }
-  }
-
-  /**
-   * Such a record of the target can be later than the source's, if the source is the older file.
-   */
-  private static boolean hasStartRecordAfter(Database database, long sequence) {
-    return database.queryLong(
-            "SELECT 1 FROM main._syncline_outbox WHERE sequence > ? AND " + RecordKind.IS_START_SQL,
-            sequence)
-        != 0;
   }
 
   /** Returns the sequence before the first write that only {@code source} has. */

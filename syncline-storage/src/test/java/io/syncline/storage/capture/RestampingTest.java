@@ -111,6 +111,19 @@ class RestampingTest extends RestampingTestBase {
     assertThat(sealEdits()).isEqualTo(trueMillis);
   }
 
+  @Test
+  void countsUnconfirmedRefusalWhoseOffsetTheUptimeHasMeasuredToo() {
+    sealEdits();
+    clock.setError(2 * HOUR);
+    commitEdit();
+    outbox.recordProvisionalRefusal(2 * HOUR, false, readDepotClock());
+    clock.advanceTime(DAY);
+    rebootMachine();
+    clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
   private ClockSample readDepotClock() {
     return new ClockSample(clock.getTrueMillis(), new Uptime(7, clock.getTrueMillis()));
   }
