@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B9, P7: a laptop on which a migration of 0.2.0 fails catches up after the upgrade and a correcting migration.
 
---generated uses a STRICT generated column instead of a JSON index. The control's row passes the migration.
+The row fails a STRICT generated column and a JSON index. The control's row passes the migration.
 """
 
 import sys
@@ -21,18 +21,17 @@ ALTER TABLE new_job RENAME TO job;
 
 
 def correct_failed_migration(fleet: Fleet, is_control: bool) -> None:
-    is_generated = "--generated" in sys.argv
     fleet.launcher = get_previous_launcher("0.2.0")
     fleet.start_headquarters(SCHEMA)
     fleet.add_devices("a")
     document, hours = ('{"site":{"city":"Bergen"}}', 3) if is_control else ('{"site":"Bergen"}', 2.5)
     fleet.execute_sql("a", f"INSERT INTO job VALUES (1, '{document}', {hours})")
-    fleet.publish_migration(GENERATED_SQL if is_generated else INDEX_SQL)
+    fleet.publish_migration(GENERATED_SQL + INDEX_SQL)
     fleet.run_command("sync", "a", expected_code=0 if is_control else 1)
     fleet.kill_server("hq")
     fleet.launcher = LAUNCHER
     fleet.start_server("hq")
-    fleet.publish_migration("ALTER TABLE job DROP total;" if is_generated else "DROP INDEX job_city;")
+    fleet.publish_migration("ALTER TABLE job DROP total; DROP INDEX job_city;")
     exit_codes = [fleet.run_command("sync", "a", expected_code=None).returncode for _ in range(3)]
     status = fleet.get_status("a")
     check_equal(

@@ -16,6 +16,7 @@ import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.schema.definition.MaskedIndexes;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.StorageException;
 import io.syncline.storage.wal.WalManager;
 import io.syncline.storage.wal.WriteScheduler;
@@ -349,7 +350,7 @@ public final class Merger implements AutoCloseable {
       if (!isCausedByBatch(e) || batches.isEmpty()) {
         throw e;
       } else if (batches.size() == 1) {
-        if (MaskedIndexes.isExpressionError(e) && tryMergeWithMasks(request, reason, result)) {
+        if (tryMergeWithDeferredChecks(request, reason, e, result)) {
           return;
         }
         result.addResult(
@@ -364,26 +365,41 @@ public final class Merger implements AutoCloseable {
   }
 
   /**
-   * Returns false, changing nothing, unless the batches of {@code request} fail only in indexes.
+   * Returns false, changing nothing, unless {@code error} comes from an index that need not fail
+   * the merge.
    */
-  private boolean tryMergeWithMasks(Request request, String reason, MergeResult result) {
-    try (DecodedBatches decoded = stores.createDecodedBatches()) {
-      decoded.selectBatches(request.batches());
+  private boolean tryMergeWithDeferredChecks(
+      Request request, String reason, SynclineException error, MergeResult result) {
+    Optional<Consumer<Runnable>> runner =
+        MaskedIndexes.isExpressionError(error)
+            ? Optional.of(work -> runMaskingFailures(request.batches(), work))
+            : DeferredUniqueCheck.findCheck(stores.connection, error)
+                .map(check -> check::runAndCheck);
+    if (runner.isEmpty()) {
+      return false;
+    }
+    try {
       result.addResult(
           runTransaction(
               request,
               transaction ->
-                  MaskedIndexes.runMaskingFailures(
-                      stores.database,
-                      decoded.listTables(stores.schema.getCatalog()),
-                      () -> applyWithSql(request, reason, transaction))));
+                  runner.get().accept(() -> applyWithSql(request, reason, transaction))));
       return true;
-    } catch (SynclineException e) {
+    } catch (RuntimeException e) {
       stores.schema.discardInspection();
-      if (!isCausedByBatch(e)) {
+      SchemaTable.reloadSchema(stores.database);
+      if (!(e instanceof SynclineException failure && isCausedByBatch(failure))) {
         throw e;
       }
       return false;
+    }
+  }
+
+  private void runMaskingFailures(List<Batch> batches, Runnable work) {
+    try (DecodedBatches decoded = stores.createDecodedBatches()) {
+      decoded.selectBatches(batches);
+      MaskedIndexes.runMaskingFailures(
+          stores.database, decoded.listTables(stores.schema.getCatalog()), work);
     }
   }
 

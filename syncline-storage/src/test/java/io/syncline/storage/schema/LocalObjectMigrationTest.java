@@ -8,6 +8,8 @@ import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -231,6 +233,38 @@ class LocalObjectMigrationTest {
     fleet.joinFromSnapshot();
     fleet.assertEqualsPlainSqlite();
     assertPlainRows("SELECT * FROM local_name UNION ALL SELECT * FROM local_visit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(notes UNIQUE, code TEXT PRIMARY KEY)",
+        "(notes, code UNIQUE, CONSTRAINT one UNIQUE (notes COLLATE NOCASE DESC))",
+        "(notes, code); CREATE UNIQUE INDEX local_notes ON local_mirror(notes)"
+      })
+  void mergesSwapOfMirroredValuesAndHoldsDuplicate(String definition) {
+    fleet.migrate(
+        "CREATE TABLE local_mirror"
+            + definition
+            + """
+        ; CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN INSERT INTO local_mirror VALUES (new.notes, new.code); END;
+        CREATE TRIGGER local_update AFTER UPDATE ON job BEGIN UPDATE local_mirror SET notes = new.notes WHERE code = new.code; END;
+        INSERT INTO job VALUES ('a', 'x'), ('b', 'y')""");
+    fleet.editRows(
+        fleet.laptop,
+        "UPDATE job SET notes = NULL; UPDATE job SET notes = iif(code = 'a', 'y', 'x')");
+    fleet.syncAll();
+    fleet.assertEqualsPlainSqlite();
+    assertPlainRows("SELECT * FROM local_mirror ORDER BY code");
+
+    Database receiver = fleet.headquarters.getDatabase();
+    List<SchemaObject> objects = SchemaObject.readAll(receiver);
+    fleet.editRows(fleet.laptop, "DELETE FROM local_mirror; UPDATE job SET notes = 'z'");
+    fleet.syncAll();
+    assertThat(TestSite.queryRows(receiver, "SELECT notes FROM job ORDER BY code"))
+        .containsExactly("'y'", "'x'");
+    assertThat(SchemaObject.readAll(receiver)).isEqualTo(objects);
+    assertThat(fleet.headquarters.getSealedBatches().listBatches(0, 1)).isEmpty();
   }
 
   private void assertPlainRows(String query) {

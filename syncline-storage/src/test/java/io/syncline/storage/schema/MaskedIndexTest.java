@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -138,6 +139,16 @@ class MaskedIndexTest {
     }
     assertThat(MigrationFleet.listMissedEdits(fleet.laptop)).isNotEmpty();
     assertThat(MigrationFleet.listMissedEdits(fleet.headquarters)).isNotEmpty();
+  }
+
+  @Test
+  void givesRejectedNotNullValueValidJson() {
+    fleet.migrate(
+        "CREATE TABLE job(id INTEGER PRIMARY KEY, legacy TEXT, doc TEXT NOT NULL, city AS (doc ->> 'city'))");
+    fleet.laptop.getDatabase().executeScript("INSERT INTO job VALUES (1, 'x', '[]')");
+    fleet.migrate("UPDATE job SET doc = legacy");
+    assertThat(TestSite.queryRows(fleet.headquarters.getDatabase(), "SELECT doc FROM job"))
+        .containsExactly("'{}'");
   }
 
   private static List<String> listWarnings(Replica replica) {

@@ -187,7 +187,7 @@ final class CatalogTableBuilder {
         column,
         isNotNull,
         isNotNull && defaultValue.equals(Value.NULL)
-            ? createPlaceholder(column.getAffinity())
+            ? createPlaceholder(column.getAffinity(), lineage.isGuarded(value))
             : defaultValue,
         isDefault ? null : createDerivation(value, replacedIds));
   }
@@ -199,11 +199,14 @@ final class CatalogTableBuilder {
     return stored == null ? isSameName(copied.getExpression().sql(), "NULL") : !stored.isNotNull();
   }
 
-  /** Returns what a NOT NULL column without a default shows if its expression fails. */
-  private static Value createPlaceholder(Affinity affinity) {
+  /**
+   * Returns what a NOT NULL column without a default shows if its expression fails. If {@code
+   * isGuarded}, it is valid JSON.
+   */
+  private static Value createPlaceholder(Affinity affinity, boolean isGuarded) {
     return switch (affinity) {
-      case TEXT -> Value.ofText("");
-      case BLOB -> Value.ofBlob(new byte[0]);
+      case TEXT -> Value.ofText(isGuarded ? "{}" : "");
+      case BLOB -> Value.ofBlob(isGuarded ? new byte[] {'{', '}'} : new byte[0]);
       case REAL -> Value.ofReal(0);
       case INTEGER, NUMERIC -> Value.ofInteger(0);
     };

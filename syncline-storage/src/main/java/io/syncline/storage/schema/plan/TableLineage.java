@@ -9,10 +9,12 @@ import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.storage.schema.definition.TableInfo;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ final class TableLineage {
   private @Nullable Table origin;
   private String location = "";
   private int copyLine;
+  private final Set<ValueLineage> guardedValues = new HashSet<>();
   private boolean isWritten;
   private boolean hasResidualRows;
   private boolean hasDeletedRows;
@@ -105,6 +108,15 @@ final class TableLineage {
   }
 
   /** Returns whether a data statement, a trigger or a cascade can have changed its rows. */
+  /** Returns whether {@link TransformGuards} has created {@code value}. */
+  boolean isGuarded(ValueLineage value) {
+    return guardedValues.contains(value);
+  }
+
+  void markGuarded(ValueLineage value) {
+    guardedValues.add(value);
+  }
+
   boolean isWritten() {
     return isWritten;
   }

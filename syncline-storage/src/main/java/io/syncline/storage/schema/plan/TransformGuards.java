@@ -87,5 +87,6 @@ final class TransformGuards {
                     column.name(),
                     new TableLineage.ColumnState(
                         value, state.predecessor(), state.isResidual(), state.isAssigned())));
+    table.markGuarded(table.getState(column.name()).value());
   }
 }
