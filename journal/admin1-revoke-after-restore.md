@@ -6,7 +6,7 @@
 
 **Cause.** The name was resolved before the depots' records were fetched, and a name without an active site counted as success.
 
-**Fix.** `revoke` fetches the records first. If the name still has no active site and headquarters is not confirmed current, it fails.
+**Fix.** `revoke` fetches the records first. If headquarters is not confirmed current, it revokes the name; see admin22.
 
 **Cost.** One more exchange with the depots before the record is signed.
 

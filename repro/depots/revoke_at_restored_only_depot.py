@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""P8, SEC-3: a restored only depot does not know a name's second enrollment. revoke must fail until it does."""
+"""P8, SEC-3: a restored only depot does not know a name's second enrollment.
+
+revoke must stop that site, and no later one.
+"""
 
 import shutil
 import sys
@@ -21,13 +24,18 @@ def revoke_unknown_enrollment(fleet: Fleet, is_control: bool) -> None:
         fleet.kill_server("hq")
         shutil.rmtree(fleet.root / "hq")
         fleet.run_command("restore", "hq", fleet.root / "hq.backup")
-        check_equal(fleet.run_command("revoke", "hq", "a", expected_code=None).returncode, 1, "exit code of revoke")
-        fleet.start_server("hq")
-    fleet.sync_device("a")
     fleet.run_command("revoke", "hq", "a")
+    if not is_control:
+        fleet.start_server("hq")
+    fleet.execute_sql("a", "INSERT INTO job VALUES (1, 'revoked')")
     check_equal(
         fleet.run_command("sync", "a", expected_code=None).returncode, 1, "exit code of the revoked site's sync"
     )
+    shutil.rmtree(fleet.root / "a")
+    (fleet.root / "a.credentials").unlink()
+    fleet.join_site("a", "device")
+    fleet.sync_device("a")
+    check_equal(fleet.query_rows("a", "SELECT * FROM job"), [], "rows of the third site with that name")
 
 
 run_scenario(revoke_unknown_enrollment)

@@ -259,13 +259,15 @@ final class InboundHandshake implements Link.Listener {
     depot.getClockRefusals().addRefusal(link.getPeer().siteId(), offsetMillis);
   }
 
-  /** Waiting helps unless the depot's clock is wrong. */
+  /** Waiting helps unless the depot's clock is wrong, or no peer has returned its revocations. */
   private void refuseDevice() {
     String reason = depot.getReadiness().getUnavailableReason();
     if (reason == null) {
       depot.getStatistics().recordOverload();
     }
-    boolean isTemporary = depot.getClockMonitor().getMajority() == null;
+    boolean isTemporary =
+        depot.getClockMonitor().getMajority() == null
+            && !services.getControl().mayLackRevocations();
     link.refusePeer(
         Refusal.newBuilder()
             .setDescription(

@@ -14,7 +14,6 @@ import io.syncline.core.sql.UpdateStatement;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
 import io.syncline.storage.schema.plan.TableLineage.ColumnState;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,21 +28,17 @@ import java.util.stream.Stream;
  * transform, which every site runs. Everything else is residual, and enters the footprint.
  */
 final class DataTracer {
-  /** Transforms stay in the catalog, so a file's further expressions on a table are residual. */
-  private static final int MAX_TRANSFORM_COUNT = 128;
-
-  private static final int MAX_TRANSFORM_SQL_LENGTH = 64 << 10;
 
   private final DraftObjects draft;
   private final ExpressionEvaluator evaluator;
   private final ResidualFootprint footprint;
-  private final Map<Table, Integer> transformCounts = new HashMap<>();
-  private int transformSqlLength;
+  private final TransformBudget budget;
 
   DataTracer(DraftObjects draft, ExpressionEvaluator evaluator, ResidualFootprint footprint) {
     this.draft = draft;
     this.evaluator = evaluator;
     this.footprint = footprint;
+    budget = new TransformBudget(draft.getPreviousCatalog());
   }
 
   /** Traces a data statement or CREATE TABLE AS, and returns whether late edits go through it. */
@@ -264,13 +259,8 @@ final class DataTracer {
   }
 
   private boolean reserveTransform(TableLineage table, ValueLineage.Expression expression) {
-    if (expression.isCopy()) {
-      return true;
-    }
-    transformSqlLength += expression.sql().length();
-    return transformCounts.merge(Objects.requireNonNull(table.getOrigin()), 1, Integer::sum)
-            <= MAX_TRANSFORM_COUNT
-        && transformSqlLength <= MAX_TRANSFORM_SQL_LENGTH;
+    return expression.isCopy()
+        || budget.reserveTransform(Objects.requireNonNull(table.getOrigin()), expression.sql());
   }
 
   /** Returns the expressions of one result column: several for {@code *}, and without an alias. */

@@ -25,11 +25,13 @@ final class DraftObjects {
   private final Database database;
   private final Map<String, TableLineage> lineagesByName = new LinkedHashMap<>();
   private final Set<String> unreplicatedNames = new HashSet<>();
+  private final Catalog previous;
   private @Nullable List<SchemaObject> objects;
 
   /** Starts from {@code database}, which holds the objects of {@code previous}. */
   DraftObjects(Database database, Catalog previous, Collection<String> unreplicatedTables) {
     this.database = database;
+    this.previous = previous;
     previous.getLocalObjectNames().forEach(this::markUnreplicated);
     unreplicatedTables.forEach(this::markUnreplicated);
     for (Table table : previous.getLiveTables()) {
@@ -132,5 +134,9 @@ final class DraftObjects {
 
   private TableDefinition readDefinition(String name) {
     return TableDefinition.parse(findObject("table", name).orElseThrow().sql());
+  }
+
+  Catalog getPreviousCatalog() {
+    return previous;
   }
 }
