@@ -25,6 +25,12 @@ public final class BatchBuilder {
   /** Below this size of keys and values, compression would gain less than a chunk's directory. */
   private static final int MAX_INLINE_BYTES = 2 << 10;
 
+  /** A larger edit gets a chunk of its own. */
+  private static final int MAX_SHARED_EDIT_BYTES = Chunk.MAX_DECODED_BYTES - 2 * TARGET_CHUNK_BYTES;
+
+  /** Bounds the ids, lengths and timestamps of one edit with 1,024 cells. */
+  private static final int MAX_EDIT_OVERHEAD_BYTES = 64 << 10;
+
   private final Catalog catalog;
   private final int schemaVersion;
   private final Consumer<byte[]> bodySink;
@@ -72,20 +78,32 @@ public final class BatchBuilder {
     return editCount;
   }
 
+  /** Returns whether {@code edit} is small enough for a chunk that other sites accept. */
+  public static boolean fitsChunk(RowState edit) {
+    return countBytes(edit) <= Chunk.MAX_DECODED_BYTES - MAX_EDIT_OVERHEAD_BYTES;
+  }
+
+  private static long countBytes(RowState edit) {
+    long byteCount = edit.key().getBytes().length;
+    for (Cell cell : edit.cells()) {
+      byteCount += cell.requireValue().getByteCount();
+    }
+    return byteCount;
+  }
+
   /** Adds one edit, or a row that is folded from several. */
   public void addEdit(int tableId, RowState edit) {
     int timestampCount = TimestampDictionary.forEachTimestamp(edit, time -> {});
-    if (pendingTimestampCount + timestampCount > Chunk.MAX_ROW_COUNT) {
+    long byteCount = countBytes(edit);
+    if (pendingTimestampCount + timestampCount > Chunk.MAX_ROW_COUNT
+        || byteCount > MAX_SHARED_EDIT_BYTES) {
       flushChunk(Chunk::encodeStreams);
     }
     pendingRows.computeIfAbsent(tableId, id -> new ArrayList<>()).add(edit);
     editCount++;
     pendingTimestampCount += timestampCount;
     pendingCellCount += edit.cells().size();
-    pendingByteCount += edit.key().getBytes().length;
-    for (Cell cell : edit.cells()) {
-      pendingByteCount += cell.requireValue().getByteCount();
-    }
+    pendingByteCount += byteCount;
     if (pendingCellCount >= TARGET_CHUNK_CELLS || pendingByteCount >= TARGET_CHUNK_BYTES) {
       flushChunk(Chunk::encodeStreams);
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Findings about a replica's file that its user should know for a week, although sync continues.
@@ -20,8 +21,16 @@ public final class FileWarnings {
   private static final String OTHER_COPY_MILLIS = "other_copy_millis";
   private static final String LOSS_MILLIS = "replacement_loss_millis";
   private static final String LOSS_TEXT = "replacement_loss";
+  private static final String OVERSIZED_EDIT_PREFIX = "oversized_edit_millis:";
 
   private FileWarnings() {}
+
+  /** Records that edits of {@code tableNames} were too large to seal. */
+  public static void recordOversizedEdits(
+      Database database, Set<String> tableNames, long nowMillis) {
+    tableNames.forEach(
+        name -> new Metadata(database).setValue(OVERSIZED_EDIT_PREFIX + name, nowMillis));
+  }
 
   /**
    * Records that the file was joined or restored at {@code nowMillis}. Earlier edits under its site
@@ -32,6 +41,7 @@ public final class FileWarnings {
     metadata.setValue(COPY_START_MILLIS, nowMillis);
     metadata.setValue(OTHER_COPY_MILLIS, 0);
     database.execute("DELETE FROM _syncline_meta WHERE name IN (?, ?)", LOSS_MILLIS, LOSS_TEXT);
+    database.execute("DELETE FROM _syncline_meta WHERE name GLOB ? || '*'", OVERSIZED_EDIT_PREFIX);
   }
 
   /** Records what was not kept of the replaced file, which is now in {@code directory}. */
@@ -80,6 +90,15 @@ public final class FileWarnings {
           row -> warnings.add(row.getString(0)),
           LOSS_TEXT);
     }
+    database.forEachRow(
+        "SELECT substr(name, length(?1) + 1) FROM _syncline_meta WHERE name GLOB ?1 || '*' AND value > ?2",
+        row ->
+            warnings.add(
+                Text.format(
+                    "an edit of table %s exceeded 40 MiB and was not sent; only this site has its values, so copy them to smaller rows and delete that row",
+                    row.getString(0))),
+        OVERSIZED_EDIT_PREFIX,
+        nowMillis - WARNING_MILLIS);
     new Differences(database).describeRepairs(nowMillis - WARNING_MILLIS).ifPresent(warnings::add);
     return warnings;
   }

@@ -17,6 +17,8 @@ import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ final class EncodedEdits implements AutoCloseable {
   record Source(Database database, Outbox outbox, ReplicaSchema schema, int siteId) {}
 
   private final List<Batch> batches = new ArrayList<>();
+  private final Set<String> omittedTableNames = new TreeSet<>();
   private final BodySpool spool;
   private final ReadPosition position;
   private final ChainHead predecessor;
@@ -67,6 +70,11 @@ final class EncodedEdits implements AutoCloseable {
 
   List<Batch> getBatches() {
     return batches;
+  }
+
+  /** Returns the tables of the edits that are omitted because no chunk can hold them. */
+  Set<String> getOmittedTableNames() {
+    return omittedTableNames;
   }
 
   ReadPosition getPosition() {
@@ -122,8 +130,12 @@ final class EncodedEdits implements AutoCloseable {
           builder.setAnnotator(annotator);
         }
         for (UnsealedEdit edit : edits) {
-          annotator.recordEdit(edit);
-          builder.addEdit(edit.tableId(), edit.change());
+          if (BatchBuilder.fitsChunk(edit.change())) {
+            annotator.recordEdit(edit);
+            builder.addEdit(edit.tableId(), edit.change());
+          } else {
+            omittedTableNames.add(catalog.getTable(edit.tableId()).getName());
+          }
         }
         editCount += edits.size();
         builderByteCount += byteCount;
@@ -160,14 +172,17 @@ final class EncodedEdits implements AutoCloseable {
   }
 
   private void finishBatch(BatchBuilder finished, Source source) {
+    builder = null;
+    builderByteCount = 0;
+    if (finished.getEditCount() == 0) {
+      return;
+    }
     long schemaHash = source.schema().getSchemaHash(finished.getSchemaVersion());
     Batch batch =
         finished.buildBatch(source.siteId(), head, schemaHash, () -> spool.openRange(bodyStart));
     batches.add(batch);
     head = batch.toChainHead();
     bodyStart = spool.getSize();
-    builder = null;
-    builderByteCount = 0;
   }
 
   /** Releases the bodies of the batches. */

@@ -5,6 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.page.file.PlanTooLargeException;
 import io.syncline.storage.row.ShadowedRows;
 import java.util.ArrayList;
@@ -162,6 +163,11 @@ final class Sealer {
         writeRows(encoded, writer, refreshesRows);
         writer.flushWrites();
       }
+    }
+    if (!encoded.getOmittedTableNames().isEmpty()) {
+      LOGGER.warn("edits of tables={} are too large to send", encoded.getOmittedTableNames());
+      FileWarnings.recordOversizedEdits(
+          stores.database, encoded.getOmittedTableNames(), stores.clock.getEpochMillis());
     }
     stores.missed.checkBatches(encoded.getBatches(), stores.schema);
     stores.applied.recordApplied(encoded.getBatches());
