@@ -103,7 +103,9 @@ public final class RowRepairer {
   private void applyRepair(RowRepair repair, MergeResult result) {
     Differences differences = new Differences(database);
     RowVersion compared = repair.compared();
-    switch (repair.action()) {
+    boolean isDeleteUnsent =
+        new ConvertedDeletes(database, stores.siteId).explainsDifference(repair);
+    switch (isDeleteUnsent ? RowRepair.Action.REPLICATE : repair.action()) {
       case REPLACE -> {
         replaceRow(compared, Objects.requireNonNull(repair.other()));
         differences.addDifference(repair, true, stores.clock.getEpochMillis());
