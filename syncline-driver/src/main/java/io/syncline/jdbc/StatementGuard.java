@@ -115,7 +115,7 @@ final class StatementGuard {
       default -> {
         checkWrite(statement);
         yield new CheckedSql(
-            needsMarkerGuard(statement) ? UserTriggers.addMarkerGuard(sql) : sql,
+            addTriggerGuards(statement, sql),
             Access.WRITE,
             statement.getKind().isDefinition() ? statement : null);
       }
@@ -170,6 +170,17 @@ final class StatementGuard {
   private static SchemaObject describeTrigger(SqlStatement definition) {
     return new SchemaObject(
         "trigger", definition.getObjectName(), definition.getTableName(), definition.getSql());
+  }
+
+  private String addTriggerGuards(SqlStatement statement, String sql) throws SQLException {
+    String guardedSql = needsMarkerGuard(statement) ? UserTriggers.addMarkerGuard(sql) : sql;
+    boolean needsLatchGuard =
+        statement.getKind() == StatementKind.CREATE_TRIGGER
+            && statement.isOutsideMainDatabase()
+            && !connection
+                .queryTexts(UserTriggers.SELECT_UNIQUE_GUARD_SQL, statement.getTableName())
+                .isEmpty();
+    return needsLatchGuard ? UserTriggers.addLatchGuard(guardedSql) : guardedSql;
   }
 
   /** Key assignment inserts a marker row, which the application's triggers must not see. */

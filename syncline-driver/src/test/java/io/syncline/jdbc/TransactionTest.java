@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends FleetTestBase {
   private Connection connection;
@@ -41,6 +43,41 @@ class TransactionTest extends FleetTestBase {
   void closeConnections() throws SQLException {
     connection.close();
     other.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CHECK (n > 0 AND serial > '')"})
+  void refusedDuplicateChangesNothingDespiteTemporaryTriggers(String check) throws SQLException {
+    fleet.publishMigration(
+        "CREATE TABLE badge(id INTEGER PRIMARY KEY, serial TEXT UNIQUE, n INT " + check + ")");
+    try (Connection device =
+        DriverManager.getConnection("jdbc:syncline:" + fleet.joinDevice("badge") + "?sync=false")) {
+      executeSql(device, "INSERT INTO badge VALUES (1, 'a', 1), (2, 'b', 1)");
+      for (String event : List.of("INSERT", "UPDATE")) {
+        executeSql(
+            device,
+            "CREATE TEMP TRIGGER stop_"
+                + event
+                + " AFTER "
+                + event
+                + " ON badge BEGIN SELECT RAISE(FAIL, 'stopped'); END");
+      }
+      device.setAutoCommit(false);
+      executeSql(device, "PRAGMA defer_foreign_keys = ON");
+      for (String sql :
+          List.of(
+              "INSERT INTO badge VALUES (3, 'a', 1)",
+              "UPDATE badge SET serial = 'a' WHERE id = 2")) {
+        assertThatThrownBy(() -> executeSql(device, sql))
+            .hasMessageContaining("UNIQUE constraint failed: badge.serial");
+      }
+      assertThatThrownBy(() -> executeSql(device, "UPDATE badge SET n = 1"))
+          .hasMessageContaining("stopped");
+      executeSql(device, "PRAGMA defer_foreign_keys = OFF");
+      device.commit();
+      assertThat(queryColumn(device, "SELECT serial || n FROM badge ORDER BY id"))
+          .containsExactly("a1", "b1");
+    }
   }
 
   @Test

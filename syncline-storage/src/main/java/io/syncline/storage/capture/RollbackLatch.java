@@ -9,7 +9,7 @@ import java.util.List;
  * instead, unless that pragma is turned off first.
  */
 final class RollbackLatch {
-  private static final String TABLE = Capture.NAME_PREFIX + "latch";
+  static final String TABLE = Capture.NAME_PREFIX + "latch";
 
   static final String CREATE_TABLE =
       Text.format(

@@ -5,8 +5,15 @@ import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
 
-/** Adds conditions that hide Syncline's own writes from the application's BEFORE triggers. */
+/** Adds conditions that hide Syncline's own writes from the application's triggers. */
 public final class UserTriggers {
+  /** Returns a row if TEMP triggers on the table in its parameter need {@link #addLatchGuard}. */
+  public static final String SELECT_UNIQUE_GUARD_SQL =
+      "SELECT name FROM sqlite_schema WHERE tbl_name = ? COLLATE NOCASE AND name GLOB '_syncline_unique_guard_*'"
+          + " AND EXISTS(SELECT 1 FROM sqlite_schema WHERE name = '"
+          + RollbackLatch.TABLE
+          + "')";
+
   private UserTriggers() {}
 
   /** Returns the trigger {@code sql} with every condition that {@code table} needs. Idempotent. */
@@ -25,12 +32,25 @@ public final class UserTriggers {
     return addCondition(sql, "INSERT", AssignedKeys.IS_NOT_MARKER);
   }
 
+  /**
+   * Keeps a TEMP trigger, which precedes the generated ones, from firing once a duplicate has made
+   * its statement certain to fail. Idempotent.
+   */
+  public static String addLatchGuard(String sql) {
+    return addCondition(sql, RollbackLatch.IS_NOT_SET);
+  }
+
   private static String addCondition(String sql, String event, String condition) {
     TokenCursor cursor = SqlStatement.parse(sql).skipObjectName();
     cursor.skipIfAt("BEFORE");
-    if (!cursor.skipIfAt(event) || sql.contains(condition)) {
+    return cursor.skipIfAt(event) ? addCondition(sql, condition) : sql;
+  }
+
+  private static String addCondition(String sql, String condition) {
+    if (sql.contains(condition)) {
       return sql;
     }
+    TokenCursor cursor = SqlStatement.parse(sql).skipObjectName();
     cursor.skipPast("ON");
     cursor.readQualifiedName();
     cursor.skipIfAt("FOR", "EACH", "ROW");
