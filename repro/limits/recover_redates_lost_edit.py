@@ -2,12 +2,12 @@
 """P2: an edit that `recover` returns to a restored depot must still lose to an edit that was made a day later."""
 
 from support import create_backup, restore_backup, sync_until_note, wait_for_note
-from fleet import Fleet, run_scenario
+from fleet import Fleet, run_scenario, wait_until
 from history.support import DAY_S, JOB_SCHEMA_SQL, NOTE_SQL, MachineClocks, collect_row_clocks
 from replication.support import try_sync
 
 
-def recover_collected_edit(fleet: Fleet, is_control: bool) -> None:
+def recover_collected_edit(fleet: Fleet, is_control: bool, has_later_edit: bool = False) -> None:
     clocks = MachineClocks(fleet)
     fleet.start_headquarters(JOB_SCHEMA_SQL)
     fleet.add_devices("a", "late")
@@ -16,6 +16,12 @@ def recover_collected_edit(fleet: Fleet, is_control: bool) -> None:
     sync_until_note(fleet, "a", "day 0")
     clocks.advance_time(DAY_S)
     clocks.execute_sql("late", "UPDATE job SET note = 'day 1' WHERE id = 1")
+    if has_later_edit:
+        clocks.advance_time(DAY_S)
+        clocks.execute_sql("hq", "INSERT INTO job(id) VALUES (99)")
+        wait_until(
+            lambda: try_sync(fleet, "a") and fleet.query_rows("a", "SELECT 1 FROM job WHERE id = 99"), "a has id=99"
+        )
     if not is_control:  # The trigger: the horizon of a passes both edits.
         clocks.advance_time(20 * DAY_S)
         collect_row_clocks(clocks, "a")
@@ -31,4 +37,5 @@ def recover_collected_edit(fleet: Fleet, is_control: bool) -> None:
     fleet.check_all_devices(NOTE_SQL, [("day 1",)])
 
 
-run_scenario(recover_collected_edit)
+if __name__ == "__main__":
+    run_scenario(recover_collected_edit)

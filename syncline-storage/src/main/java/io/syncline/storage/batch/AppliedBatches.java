@@ -172,6 +172,11 @@ public final class AppliedBatches {
     return readChain(siteId).getMaxClock();
   }
 
+  /** Returns whether a batch other than {@code excludedHashes} can have a write at {@code time}. */
+  public boolean mayContainWrite(Timestamp time, Set<Hash> excludedHashes) {
+    return readChain(time.siteId()).mayContainClock(time.clock(), excludedHashes);
+  }
+
   /** Returns, per site id, the greatest clock of its applied batches. */
   public Map<Integer, Long> getMaxClocks() {
     Map<Integer, Long> clocks = new TreeMap<>();

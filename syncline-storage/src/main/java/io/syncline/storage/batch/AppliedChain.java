@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -75,6 +76,15 @@ final class AppliedChain {
 
   boolean containsHash(Hash hash) {
     return entries.containsKey(hash);
+  }
+
+  /**
+   * Returns whether a batch other than {@code excludedHashes} can have a write at {@code clock}.
+   */
+  boolean mayContainClock(long clock, Set<Hash> excludedHashes) {
+    return clock <= Math.max(floorClock, version1FloorClock)
+        || entries.values().stream()
+            .anyMatch(entry -> clock <= entry.maxClock() && !excludedHashes.contains(entry.hash()));
   }
 
   /** Returns whether {@code head} is the latest forgotten batch, and not merely below the floor. */

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a site join a snapshot that has collected the clocks of edits which the site has lost. Their
- * timestamps then exist nowhere, so each difference that they explain is dated just before the
- * snapshot's horizon, with site id 0.
+ * timestamps then exist nowhere, so each difference that they explain gets the latest time that
+ * they can have had, with site id 0.
  */
 public final class SnapshotRecovery {
   private final Database database;
@@ -44,7 +44,19 @@ public final class SnapshotRecovery {
     this.catalog = catalog;
     this.snapshot = snapshot;
     snapshotDeliveries = new AppliedBatches(snapshot).compareWith(database);
-    recoveryTime = new Timestamp(Horizon.readHorizon(snapshot).clock() - 1, 0);
+    recoveryTime = new Timestamp(findMaxLostClock(database, snapshot), 0);
+  }
+
+  /** A collected edit precedes the horizon, and does not follow its author's last batch. */
+  private static long findMaxLostClock(Database database, Database snapshot) {
+    AppliedBatches applied = new AppliedBatches(snapshot);
+    long maxBatchClock =
+        applied.findSitesMissingFrom(database).stream()
+            .mapToLong(applied::getMaxClock)
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return Math.min(
+        maxBatchClock | Timestamp.MAX_COUNTER, Horizon.readHorizon(snapshot).clock() - 1);
   }
 
   /**

@@ -123,6 +123,16 @@ public record RowVersion(
     return new RowVersion(table, key, clock, written);
   }
 
+  /** Returns whether the row shows a greater value at the timestamp of {@code write}. */
+  public boolean winsTie(Cell write) {
+    return values != null
+        && isShown(write)
+        && values
+                .get(table.getCellColumns().indexOf(table.getColumn(write.columnId())))
+                .compareTo(write.requireValue())
+            > 0;
+  }
+
   /** Returns whether the clock says that the row has the value of {@code write}. */
   public boolean isShown(Cell write) {
     if (clock == null) {

@@ -1,8 +1,10 @@
 package io.syncline.sync.integrity;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowState;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.integrity.ContentScanner;
 import io.syncline.storage.integrity.RowContents;
 import io.syncline.storage.integrity.RowReference;
@@ -49,6 +51,8 @@ final class ComparisonResponder {
   private final ComparisonReply.Builder reply = ComparisonReply.newBuilder();
   private final List<RowRepair> repairs = new ArrayList<>();
   private final List<RowReference> disputedRows = new ArrayList<>();
+  private final Set<Hash> searchedHashes = new HashSet<>();
+  private boolean isSearchComplete;
   private long listedByteCount;
 
   /**
@@ -147,7 +151,7 @@ final class ComparisonResponder {
             replica.getSchema().getCatalog().getTable(row.tableId()),
             row.key());
     // The log also refutes a damaged value that a snapshot has copied to the peer.
-    RowVersion version = stored.withWrittenValues(loggedWrites);
+    RowVersion version = stored.withWrittenValues(removeTieLosers(loggedWrites, stored));
     if (!Objects.equals(version.values(), stored.values())) {
       repairs.add(new RowRepair(RowRepair.Action.REPLACE, stored, version, "the log"));
     }
@@ -217,6 +221,19 @@ final class ComparisonResponder {
     answer.setIsConfirmed(voteCount > Math.max(1, peerVoters.size()));
   }
 
+  /** A copy of the author can have written the greater value, in a batch that was not searched. */
+  private RowState removeTieLosers(RowState writes, RowVersion stored) {
+    AppliedBatches applied = new AppliedBatches(replica.getDatabase());
+    return writes.withCells(
+        writes.cells().stream()
+            .filter(
+                cell ->
+                    isSearchComplete
+                        || !stored.winsTie(cell)
+                        || !applied.mayContainWrite(cell.timestamp(), searchedHashes))
+            .toList());
+  }
+
   /** Returns for each row the join of its applied writes in the newest part of the log. */
   private Map<RowReference, RowState> readLoggedWrites(List<RowReference> rows) {
     Map<RowReference, RowState> writes = new HashMap<>();
@@ -224,14 +241,20 @@ final class ComparisonResponder {
     if (!writes.isEmpty()) {
       VersionVector start = log.getReader().findRecentStart(MAX_SEARCHED_LOG_BYTES, log.getHeads());
       start.advanceTo(log.getLogStartOffsets());
-      streamBatches(start.listMissing(new VersionVector(request.getAppliedMap())))
+      // The rows of the edits that the peer lacks are excluded from the comparison.
+      VersionVector applied = new VersionVector(replica.getAppliedVector());
+      List<Interval> intervals = start.listMissing(applied);
+      isSearchComplete = new VersionVector().covers(start) && log.getHeads().covers(applied);
+      streamBatches(intervals)
           .forEach(
-              batch ->
-                  batch.forEachRow(
-                      (tableId, change) ->
-                          writes.computeIfPresent(
-                              new RowReference(tableId, change.key()),
-                              (row, joined) -> joined.join(change))));
+              batch -> {
+                searchedHashes.add(batch.hash());
+                batch.forEachRow(
+                    (tableId, change) ->
+                        writes.computeIfPresent(
+                            new RowReference(tableId, change.key()),
+                            (row, joined) -> joined.join(change)));
+              });
     }
     return writes;
   }
