@@ -82,6 +82,21 @@ class AdoptionTest {
   }
 
   @Test
+  void refusesReplicaDefinitionThatLacksItsUniqueConstraint() throws IOException {
+    Path source = createSource("CREATE TABLE t(id TEXT PRIMARY KEY, u, v, UNIQUE(u, v))");
+    String literal;
+    try (TestSite site = adoptFile(source, 1)) {
+      literal = site.queryRows("SELECT sql FROM sqlite_schema WHERE name = 't'").get(0);
+    }
+    Files.delete(source);
+    assertThat(findObstacles(createSource(literal.substring(1, literal.length() - 1))))
+        .singleElement()
+        .asString()
+        .contains("UNIQUE");
+    assertThat(findObstacles(createSource("CREATE UNIQUE INDEX i ON t(u, v)"))).isEmpty();
+  }
+
+  @Test
   void refusesRowsInTheOrderOfRedundantUnique() {
     Path source = createSource("CREATE TABLE t(a, UNIQUE(a DESC), PRIMARY KEY(a)) WITHOUT ROWID");
     assertThat(findObstacles(source)).singleElement().asString().contains("another sort order");

@@ -28,6 +28,9 @@ public final class TableRewriter {
   /** The comment distinguishes it from an AUTOINCREMENT that the table's author declared. */
   private static final String IMPLICIT_AUTOINCREMENT = " /* implicit */ AUTOINCREMENT";
 
+  /** Stands for a removed UNIQUE constraint, so that a copy of the stored text is recognized. */
+  public static final String REMOVED_UNIQUE_COMMENT = "/* constraint moved by Syncline */";
+
   private final TableDefinition definition;
   private final List<Token> tokens;
   private final List<Replacement> replacements = new ArrayList<>();
@@ -135,7 +138,8 @@ public final class TableRewriter {
     boolean removesComma =
         tokens.get(firstIndex - 1).matches(",") && !isFollowedByKeptConstraint(nextIndex);
     int start = tokens.get(firstIndex - (removesComma ? 2 : 1)).getEnd();
-    replacements.add(new Replacement(start, tokens.get(nextIndex - 1).getEnd(), ""));
+    replacements.add(
+        new Replacement(start, tokens.get(nextIndex - 1).getEnd(), " " + REMOVED_UNIQUE_COMMENT));
   }
 
   private boolean isFollowedByKeptConstraint(int tokenIndex) {

@@ -9,6 +9,7 @@ import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
@@ -22,6 +23,7 @@ import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.schema.plan.MigrationScript;
 import io.syncline.storage.schema.plan.SchemaDraft;
 import io.syncline.storage.schema.plan.StepPlanner;
+import io.syncline.storage.schema.plan.TableRewriter;
 import io.syncline.storage.schema.plan.TargetSchema;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -36,6 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Turns a copy of an existing SQLite database into version 1 of a fleet. The source is only read.
@@ -192,6 +195,7 @@ public final class Adoption {
           .catalog()
           .getLiveTables()
           .forEach(table -> checkNullKeys(TableInfo.readTable(source, table.getName())));
+      schema.catalog().getLiveTables().forEach(this::checkCopiedDefinition);
       Migration migration =
           new Migration(
               createHeader(createdAtMillis, Hash.ZERO),
@@ -319,6 +323,23 @@ public final class Adoption {
   }
 
   /** Searches the key's index, and only for columns that allow NULL. */
+  private void checkCopiedDefinition(Table table) {
+    String sql = SchemaObject.find(source, "table", table.getName()).orElseThrow().sql();
+    long removedCount =
+        Pattern.compile(TableRewriter.REMOVED_UNIQUE_COMMENT, Pattern.LITERAL)
+            .matcher(sql)
+            .results()
+            .count();
+    if (removedCount > table.getUniqueConstraints().size()) {
+      diagnostics.setLocation("table " + table.getName());
+      diagnostics.addObstacle(
+          "its definition was copied from a replica, which stores UNIQUE constraints elsewhere",
+          "use the application's CREATE statements, or replace each "
+              + TableRewriter.REMOVED_UNIQUE_COMMENT
+              + " with its constraint, or with nothing if that was dropped");
+    }
+  }
+
   private void checkNullKeys(TableInfo table) {
     diagnostics.setLocation("table " + table.name());
     for (TableInfo.ColumnInfo column : table.columns()) {
