@@ -433,7 +433,8 @@ public final class Replica implements AutoCloseable {
                 siteId,
                 schema.getVersion(),
                 schema.getLatestVersion(),
-                outbox.getEditCount() + sealedBatches.getUnacknowledgedEditCount(),
+                outbox.countPendingEdits(schema.getCatalog())
+                    + sealedBatches.getUnacknowledgedEditCount(),
                 heldBatches.getEditCount(),
                 new DroppedValues(database).getValueCount(),
                 schema.findDrift().stream().map(Obstacle::toString).toList(),

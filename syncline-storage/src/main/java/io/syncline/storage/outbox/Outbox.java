@@ -29,6 +29,27 @@ public final class Outbox {
   /** Marks the end of the outbox as a commit point. Run it last in a transaction, or alone. */
   public static final String RECORD_COMMIT_POINT_SQL = CommitPoints.RECORD_SQL;
 
+  /**
+   * A query for the edit count. It returns 1 instead of 0 if a write that can have taken place has
+   * no end record. An insert under an existing key is taken as ignored.
+   */
+  public static final String ESTIMATE_EDIT_COUNT_SQL =
+      Text.format(
+          """
+          SELECT coalesce(nullif((%1$s), 0), (SELECT total(%2$s IN (%3$d, %4$d, %5$d, %6$d)) > total(%2$s = %7$d)
+          FROM %8$s WHERE sequence > (SELECT reconciled_sequence FROM _syncline_outbox_state)))""",
+          OutboxSql.COUNT_EDITS,
+          RecordKind.KIND_SQL,
+          RecordKind.CELL.code,
+          RecordKind.PRIOR_CELL.code,
+          RecordKind.INSERT_START.code,
+          RecordKind.DELETE_START.code,
+          RecordKind.PRIOR_ROW.code,
+          OutboxSql.TABLE);
+
+  /** Bounds the time of {@link #countPendingEdits}, which applications poll. */
+  private static final int MAX_EXAMINED_RECORD_COUNT = 5_000;
+
   private final Database database;
   private final int siteId;
   private final Clock clock;
@@ -94,6 +115,17 @@ public final class Outbox {
   /** Returns the number of unsealed row-level edits. A key change counts as two. */
   public long getEditCount() {
     return database.queryLong(OutboxSql.COUNT_EDITS);
+  }
+
+  /**
+   * Like {@link #getEditCount}, but includes the edits that {@link #reconcileRows} would append.
+   * With many unreconciled records it estimates those. Call it in a snapshot.
+   */
+  public long countPendingEdits(Catalog catalog) {
+    long sequence = database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
+    return getLastSequence() - sequence > MAX_EXAMINED_RECORD_COUNT
+        ? database.queryLong(ESTIMATE_EDIT_COUNT_SQL)
+        : getEditCount() + new Reconciler(database, catalog, sequence, null).repairRows();
   }
 
   /**

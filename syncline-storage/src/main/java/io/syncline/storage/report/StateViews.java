@@ -3,8 +3,8 @@ package io.syncline.storage.report;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.HeldBatches;
-import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.collection.Collector;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 
@@ -56,7 +56,7 @@ public final class StateViews {
           datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
         FROM _syncline_restamping""",
                 VERSION_SQL,
-                OutboxSql.COUNT_EDITS,
+                Outbox.ESTIMATE_EDIT_COUNT_SQL,
                 HeldBatches.formatGroupsQuery(VERSION_SQL),
                 HeldBatches.EDIT_COUNT_SQL,
                 Horizon.CLOCK_SQL,

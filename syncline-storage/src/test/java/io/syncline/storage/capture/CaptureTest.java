@@ -310,6 +310,28 @@ class CaptureTest extends CapturedSiteTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"INSERT INTO job(id) VALUES('b')", "UPDATE job SET n = 2", "DELETE FROM job"})
+  void countsWriteWhoseAfterTriggersWereSkipped(String sql) {
+    createSite(JOB);
+    site.executeAsMerge("INSERT INTO job VALUES('a', 's', 1)");
+    site.execute("INSERT OR IGNORE INTO job(id) VALUES('a'); UPDATE job SET n = n");
+    assertPendingEditCount(0);
+    site.execute(
+        Text.format(
+            "CREATE TEMP TRIGGER skip AFTER %s ON job BEGIN SELECT RAISE(IGNORE); END; %s",
+            sql.substring(0, 6), sql));
+    assertPendingEditCount(1);
+    assertThat(site.readEdits()).hasSize(1);
+    assertPendingEditCount(1);
+  }
+
+  private void assertPendingEditCount(long expectedCount) {
+    assertThat(site.outbox.countPendingEdits(site.getCatalog())).isEqualTo(expectedCount);
+    assertThat(site.database.queryLong(Outbox.ESTIMATE_EDIT_COUNT_SQL)).isEqualTo(expectedCount);
+  }
+
   private static String listColumns(String format, int count) {
     return IntStream.rangeClosed(1, count)
         .mapToObj(index -> Text.format(format, index))
