@@ -156,7 +156,7 @@ class Checker:
                 if edit["is_assigned"]:
                     other = assigned_rows.setdefault(edit["row"], edit["value"])
                     if other != edit["value"] or not 2**32 <= int(edit["row"].split("/")[1]) < 2 ** (
-                        63 if self.plan.get("upgrade") else 53
+                        63 if self.plan.get("is_first_release_upgrade") else 53
                     ):
                         is_copy = other != edit["value"] and other[:2] == edit["value"][:2]
                         self.add_violation(
@@ -437,7 +437,7 @@ class Checker:
                     f"{site}: exit 0 at {depot} after {event['time'] - event['start']:.1f} s, nothing held, (shown, depot's): {missing}",
                 )
 
-    def check_conflicts(self, site: str, final: dict, rows: dict) -> None:
+    def check_conflicts(self, site: str, final: dict, rows: dict, is_copied: bool) -> None:
         listed = collections.defaultdict(set)
         for _, _, _, value, kind, *_ in final["conflicts"]:
             listed[get_base_value(value)].add(kind)
@@ -454,6 +454,8 @@ class Checker:
         unlisted_rule = (
             "CONFLICT_UNLISTED:conf7" if has_loaded_snapshot and self.plan["history_seconds"] else "CONFLICT_UNLISTED"
         )
+        if is_copied:
+            unlisted_rule = "CONFLICT_UNLISTED:conf12"
         self.check_typed_conflicts(site, final, rows, unlisted_rule, min_offset_s)
         listed_rows |= {tuple(row_id.split("/")) for row_id, column, *_ in final["typed_conflicts"] if column is None}
         for row_id, edits in self.row_edits.items():
@@ -463,8 +465,12 @@ class Checker:
             if delete and delete["transaction"]["site"] == site and delete["transaction"]["offset_s"] >= min_offset_s:
                 self.counts["expected_lost_deletes"] += 1
                 if tuple(row_id.split("/")) not in listed_rows:
+                    suffix = ":conf12" if is_copied else classify_lost_delete(delete, edits)
                     self.add_violation(
-                        "DELETE_UNLISTED", delete["value"], delete["low"], f"{site} {row_id} DELETE {delete['value']}"
+                        "DELETE_UNLISTED" + suffix,
+                        delete["value"],
+                        delete["low"],
+                        f"{site} {row_id} DELETE {delete['value']}",
                     )
             if is_typed_row(row_id):
                 continue
@@ -507,7 +513,10 @@ class Checker:
                     and not self.find_events("clock")
                 ):
                     self.add_violation(
-                        "CONFLICT_SPURIOUS", edit["value"], edit["low"], f"{site} {row_id} {edit['value']}"
+                        "CONFLICT_SPURIOUS" + ":conf8" * is_copied,
+                        edit["value"],
+                        edit["low"],
+                        f"{site} {row_id} {edit['value']}",
                     )
 
     def check_typed_conflicts(self, site: str, final: dict, rows: dict, unlisted_rule: str, min_offset_s: int) -> None:
@@ -524,10 +533,11 @@ class Checker:
             }
             for index, edit in enumerate(edits):
                 transaction = edit["transaction"]
+                if transaction["site"][:2] == site[:2]:
+                    written |= {(row_id, *cell) for cell in edit["cells"].items()}
                 if transaction["site"] != site:
                     continue
                 for column, value in edit["cells"].items():
-                    written.add((row_id, column, value))
                     is_own = any(
                         other["transaction"]["site"] == site
                         and (other["kind"] == "delete" or column in other["cells"])
@@ -691,9 +701,11 @@ class Checker:
                 self.add_violation(
                     "DIVERGENCE", site, final["time"], f"{site} differs from hq in {len(keys)} rows: {keys[:5]}"
                 )
-            if site[:2] not in copied_sites and not self.plan.get("upgrade"):
-                self.check_conflicts(site, final, rows)
-                if final["dropped_values"] is not None:
+            if not self.plan.get("is_first_release_upgrade"):
+                copies = [event for name, event in final_sites.items() if name[:2] == site[:2]]
+                conflicts = {key: sum((event[key] for event in copies), []) for key in ("conflicts", "typed_conflicts")}
+                self.check_conflicts(site, final | conflicts, rows, site[:2] in copied_sites)
+                if site[:2] not in copied_sites and final["dropped_values"] is not None:
                     self.check_dropped_values(site, final)
         for event in self.find_events("violation"):
             self.add_violation(event["rule"], event["time"], event["time"], event["text"])
@@ -740,6 +752,16 @@ def find_lost_delete(edits: list[dict]) -> dict | None:
             )
             return edit if is_lost else None
     return None
+
+
+def classify_lost_delete(delete: dict, edits: list[dict]) -> str:
+    """Return the suffix of the open bug that has the symptom of the unlisted `delete`, or an empty string."""
+    inserts = [edit for edit in edits if edit["kind"] == "insert"]
+    if sum(insert["low"] > delete["high"] for insert in inserts) > 1:
+        return ":conf17"
+    is_adopted = not is_typed_row(delete["row"]) and not delete["row"].startswith("assigned")
+    has_seen_insert = any(has_seen(inserts[-1]["transaction"], insert["transaction"]) for insert in inserts[:-1])
+    return ":conf19" if is_adopted and len(inserts) > 1 and not has_seen_insert else ""
 
 
 def get_base_value(value: object) -> str | None:

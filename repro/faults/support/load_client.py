@@ -18,7 +18,7 @@ import time
 from pathlib import Path
 
 from jdbc_connection import JdbcConnection
-from schema_plan import GROUP_COUNT, GROUP_STRIDE, ITEM_COUNT, TAG_COUNT
+from schema_plan import GROUP_COUNT, GROUP_STRIDE, ITEM_COUNT, TAG_COUNT, check_residual_rows
 from typed_load import check_violation_query, execute_typed_statement, is_typed_row, read_typed_rows
 
 ROOT, SITE, AUTHOR = Path(sys.argv[1]), sys.argv[2], sys.argv[3]
@@ -90,10 +90,12 @@ def read_state(connection: sqlite3.Connection, is_full: bool, start_time: float)
         ).fetchall()
         if differences:
             anomalies.append(["LOCAL_TRIGGER", str(differences[:4])])
+    if "residual_rows" in PLAN["steps"].split(","):
+        anomalies += check_residual_rows(connection, version)
     typed_rows = read_typed_rows(connection)
     rows |= typed_rows
     has_violation_query = (
-        not PLAN["upgrade"]
+        not PLAN["is_first_release_upgrade"]
         or connection.execute("SELECT 1 FROM sqlite_schema WHERE name = 'syncline_violation_query'").fetchone()
     )
     if has_violation_query and (is_full or generator.random() < 0.2):

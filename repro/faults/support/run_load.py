@@ -14,6 +14,7 @@ import shutil
 import signal
 import socket
 import sqlite3
+import string
 import subprocess
 import sys
 import tempfile
@@ -46,6 +47,8 @@ DEPOT_FAULTS = {
     "recover",
     "full_disk",
     "kill_migrate",
+    "second_watch",
+    "partition",
     "access",
     "maintenance",
     "live_restore",
@@ -65,6 +68,7 @@ DEVICE_FAULTS = {
     "file_device",
     "clock",
     "second_sync",
+    "second_watch",
     "join",
     "power",
     "recover",
@@ -73,10 +77,11 @@ DEVICE_FAULTS = {
     "maintenance",
     "live_restore",
 }
+DEPOT_NAMES = ["hq"] + [f"d{suffix}" for suffix in string.digits[1:] + string.ascii_lowercase]
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("seed", type=int)
 parser.add_argument("--seconds", type=float, default=150)
-parser.add_argument("--depots", type=int, default=3, help="includes headquarters; at most 10")
+parser.add_argument("--depots", type=int, default=3, help="includes headquarters; at most 36")
 parser.add_argument("--devices", type=int, default=6, help="at most 10")
 parser.add_argument("--faults", default="kill,terminate,pause,cut,reset,kill_client,offline")
 parser.add_argument("--add-faults", default="", help=",".join(sorted(DEPOT_FAULTS | DEVICE_FAULTS)))
@@ -121,14 +126,24 @@ parser.add_argument("--link-mbit", type=float, default=6)
 parser.add_argument(
     "--upgrade", action="store_true", help="start on $SYNCLINE_PREVIOUS, and upgrade each site under load"
 )
+parser.add_argument(
+    "--depot-upgrade-range", default="0.15,0.3", help="fractions of --seconds between which the depots are upgraded"
+)
+parser.add_argument(
+    "--previous-migrations", action="store_true", help="also publish migrations before all depots are upgraded"
+)
 parser.add_argument("--keep", action="store_true", help="keep the run directory also if no rule fails")
 OPTIONS = parser.parse_args()
-if OPTIONS.upgrade:  # The new driver would convert the files of a site that still runs the previous release.
+OPTIONS.is_first_release_upgrade = OPTIONS.upgrade and "0.1.0" in subprocess.check_output(
+    [os.environ["SYNCLINE_PREVIOUS"], "--version"], text=True
+)
+if OPTIONS.is_first_release_upgrade:  # JdbcBridge.java needs the API of 0.2.0.
     OPTIONS.jdbc = OPTIONS.embedded = ""
+if OPTIONS.previous_migrations:  # Releases before 0.3.0 publish those rows as ordinary edits (pub3).
+    OPTIONS.steps = ",".join(kind for kind in OPTIONS.steps.split(",") if kind != "residual_rows")
 FAULTS = [name for name in f"{OPTIONS.faults},{OPTIONS.add_faults}".split(",") if name]
 LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
 ROOT = Path(tempfile.mkdtemp(prefix=f"load-{OPTIONS.seed}-"))
-CLASS_PATH = f"{LAUNCHER.parent}/build/runtime/lib/*:{ROOT}/classes"
 START_TIME = time.monotonic()
 DRAIN_TIMEOUT_S = 120
 VERSIONS = build_versions(OPTIONS.seed, OPTIONS.migrations, OPTIONS.steps.split(","))
@@ -152,7 +167,12 @@ MAINTENANCE_STATEMENTS = [
 ]
 sites, depots, devices, processes, load_threads = [], [], [], [], []
 load_stopped, headquarters_lock, disk_loss_lock = threading.Event(), threading.RLock(), threading.Lock()
+connection_owners, owner_scan_time, owner_scan_lock = {}, 0, threading.Lock()
 event_file, event_lock = open(ROOT / "events.jsonl", "a", buffering=1), threading.Lock()
+
+
+def get_class_path(launcher):
+    return f"{Path(launcher).parent}/build/runtime/lib/*:{ROOT}/classes"
 
 
 def record_event(kind, **fields):
@@ -211,6 +231,7 @@ class Site:
             if OPTIONS.upgrade and not (ROOT / "writing").exists() and not load_stopped.is_set()
             else LAUNCHER
         )
+        self.partition_index = self.partition_end_time = 0
         self.is_watching = self.is_offline = self.is_revoked = False
         self.blocked_in_until = (
             self.blocked_out_until
@@ -384,7 +405,7 @@ class Site:
                     "-Xlog:disable",
                 ]
                 self.bridge = subprocess.Popen(
-                    ["java", *java_options, "-cp", CLASS_PATH, "JdbcBridge", self.directory],
+                    ["java", *java_options, "-cp", get_class_path(self.launcher), "JdbcBridge", self.directory],
                     env=self.environment,
                     stdin=subprocess.PIPE,
                     stdout=subprocess.PIPE,
@@ -456,23 +477,29 @@ class Site:
         return code
 
 
-def find_connection_owner(port):
-    """Return the site of this run whose process has the loopback connection with the local port `port`."""
-    targets = set()
-    for name in ("tcp", "tcp6"):
-        with open("/proc/net/" + name) as table:
-            targets |= {
-                f"socket:[{fields[9]}]"
-                for line in table
-                if f":{port:04X} " in line and (fields := line.split())[1].endswith(f":{port:04X}")
-            }
+def read_connection_owners():
+    """Return, by local port, the site of this run whose process has that connection."""
+    sites_by_socket, owners = {}, {}
     for site in list(sites):
         for process in [process for process in [*site.commands, site.bridge] if process and process.returncode is None]:
             for descriptor in glob.glob(f"/proc/{process.pid}/fd/*"):
                 with contextlib.suppress(OSError):
-                    if os.readlink(descriptor) in targets:
-                        return site
-    return None
+                    sites_by_socket[os.readlink(descriptor)] = site
+    for name in ("tcp", "tcp6"):
+        for fields in map(str.split, Path("/proc/net", name).read_text().splitlines()[1:]):
+            if site := sites_by_socket.get(f"socket:[{fields[9]}]"):
+                owners[int(fields[1].split(":")[1], 16)] = site
+    return owners
+
+
+def find_connection_owner(port):
+    """Concurrent callers share one scan; one for each delays handshakes past their timeout in a large fleet."""
+    global connection_owners, owner_scan_time
+    request_time = time.monotonic()
+    with owner_scan_lock:
+        if owner_scan_time < request_time:
+            owner_scan_time, connection_owners = time.monotonic(), read_connection_owners()
+        return connection_owners.get(port)
 
 
 def forward_connection(depot, client, client_port):
@@ -483,7 +510,8 @@ def forward_connection(depot, client, client_port):
         with contextlib.suppress(OSError, ValueError):
             while reset_counts == (source.reset_count, depot.reset_count):
                 is_readable = select.select([reader], [], [], 0.5)[0]
-                if time.monotonic() < max(sender.blocked_out_until, receiver.blocked_in_until):
+                partition_end_time = sender.partition_end_time * (sender.partition_index != receiver.partition_index)
+                if time.monotonic() < max(sender.blocked_out_until, receiver.blocked_in_until, partition_end_time):
                     time.sleep(0.1)
                 elif is_readable:
                     if not (data := reader.recv(1 << 18)):
@@ -698,8 +726,45 @@ def run_concurrent_command(site, generator):
         add_violation("COMMAND_FAILURE", f"{site.name}: {arguments[0]}: exit code {code}: {output[:200]}")
 
 
+def run_second_watch(site, generator, duration_s):
+    """Run `sync --watch` beside the site's other processes for `duration_s`, and pause each of them in turn."""
+    others = [depot for depot in get_live_depots() if depot is not site]
+    if not others:
+        return
+    with site.lock:
+        second_process = site.start_command("sync", "--watch", "--depot", generator.choice(others).address)
+    end_time = time.monotonic() + duration_s
+    while time.monotonic() < end_time and not load_stopped.wait(generator.uniform(0, 1.5)):
+        paused_process = generator.choice([second_process, site.bridge if site.is_embedded else site.process])
+        send_signal(paused_process, signal.SIGSTOP)
+        load_stopped.wait(generator.uniform(0, 2))
+        send_signal(paused_process, signal.SIGCONT)
+    record_event("second_watch", site=site.name, code=second_process.poll())
+    send_signal(second_process, generator.choice([signal.SIGKILL, signal.SIGTERM]))
+    site.wait_for_command(second_process)
+
+
+def check_false_author(site, author):
+    """Sync with the credentials of `site` and a copy of the data.db of `author` that has an unsent edit."""
+    actor = Site(f"{site.name}swapped")
+    actor.directory.mkdir()
+    shutil.copy(site.directory / "identity", actor.directory)
+    with author.lock, author.open_database() as source:
+        with contextlib.closing(sqlite3.connect(actor.directory / "data.db")) as target:
+            source.backup(target)
+    actor.execute_script("UPDATE tag SET a = 'false author';")
+    code, output = actor.run_command("sync")
+    record_event("access", site=actor.name, command="sync", code=code)
+    if code != 1:
+        add_violation("ACCESS", f"{site.name} with the data.db of {author.name}: exit code {code}: {output[:200]}")
+    shutil.rmtree(actor.directory)
+
+
 def check_access_control(site, generator):
     """Run a command that P8 forbids."""
+    if not site.is_depot and generator.random() < 0.5:
+        check_false_author(site, generator.choice([other for other in sites if other.name[:2] != site.name[:2]]))
+        return
     table = generator.choice(["ledger", "parent"])
     attempts = [(site, ["sql", f"ALTER TABLE {table} ADD forbidden"]), (site, ["sql", "DELETE FROM _syncline_outbox"])]
     if site.name != "hq":
@@ -816,6 +881,12 @@ def inject_fault(site, kind, generator):
     elif kind == "second_sync":
         for thread in [start_thread(site.run_round, generator.choice(get_live_depots())) for _ in range(2)]:
             thread.join()
+    elif kind == "second_watch":
+        run_second_watch(site, generator, duration_s * 2)
+    elif kind == "partition":  # Splits the whole fleet into two groups, and replaces the previous split.
+        end_time = time.monotonic() + duration_s * 2
+        for member in list(sites):
+            member.partition_index, member.partition_end_time = generator.randrange(2), end_time
     elif kind in ("pin", "pin_depot"):
         version, pin = site.query_rows("SELECT schema_version, pinned_version FROM syncline_status")[0]
         site.run_command(*(["unpin"] if pin else ["pin", version + generator.randint(0, 1)]))
@@ -888,19 +959,25 @@ def schedule_faults():
 
 
 def upgrade_site(site):
-    load_stopped.wait(OPTIONS.seconds * site.random.uniform(0.15, 0.3 if site.is_depot else 0.9))
-    with headquarters_lock if site.name == "hq" else contextlib.nullcontext(), site.lock:
-        was_running = site.is_depot and site.process.poll() is None
+    fractions = map(float, OPTIONS.depot_upgrade_range.split(",")) if site.is_depot else (0.15, 0.9)
+    load_stopped.wait(OPTIONS.seconds * site.random.uniform(*fractions))
+    with site.fault_lock, headquarters_lock if site.name == "hq" else contextlib.nullcontext(), site.lock:
+        has_driver = site.bridge is not None  # Plain clients stay connected.
+        if has_driver:
+            site.kill_client()
         site.stop_processes()
         site.launcher = LAUNCHER
         record_event("upgrade", site=site.name)
-        if was_running:
+        if site.is_depot:
             site.start_server()
+        if has_driver:
+            site.start_client()
 
 
 def publish_migrations():
-    while any(depot.launcher != LAUNCHER for depot in depots) and not load_stopped.wait(1):
-        pass
+    while not OPTIONS.previous_migrations and any(depot.launcher != LAUNCHER for depot in depots):
+        if load_stopped.wait(1):
+            return
     for number in range(2, len(VERSIONS)):
         if load_stopped.wait(OPTIONS.seconds * 0.7 / len(VERSIONS)):
             return
@@ -913,7 +990,7 @@ def publish_migrations():
                     break
             if load_stopped.wait(3):
                 return
-        record_event("migration", version=number)
+        record_event("migration", version=number, is_previous_release=depots[0].launcher != LAUNCHER)
 
 
 def advance_fleet_time():
@@ -960,7 +1037,15 @@ def revoke_device():
 
 def start_fleet():
     subprocess.run(
-        ["javac", "-proc:none", "-cp", CLASS_PATH, "-d", ROOT / "classes", Path(__file__).with_name("JdbcBridge.java")],
+        [
+            "javac",
+            "-proc:none",
+            "-cp",
+            get_class_path(LAUNCHER),
+            "-d",
+            ROOT / "classes",
+            Path(__file__).with_name("JdbcBridge.java"),
+        ],
         check=True,
     )
     for name in ("history", "migrations", "durable"):
@@ -978,7 +1063,7 @@ def start_fleet():
     )
     with contextlib.closing(sqlite3.connect(ROOT / "base.db")) as connection:
         connection.executescript(build_base_sql(OPTIONS.group_rows))
-    depots.extend(Site("hq" if index == 0 else f"d{index}", True) for index in range(OPTIONS.depots))
+    depots.extend(Site(name, True) for name in DEPOT_NAMES[: OPTIONS.depots])
     sites.extend(depots)
     depots[0].run_command("init", "--from", ROOT / "base.db", is_required=True)
     if "access" in FAULTS:  # Another fleet with the same schema.

@@ -2,12 +2,14 @@
 
 import copy
 import random
+import sqlite3
 
 from typed_load import TYPED_SCHEMA_SQL, generate_typed_migration
 
 ITEM_COUNT = 240
 TAG_COUNT = 80
 GROUP_COUNT = 8
+VERSION_ROW_COUNT = 3
 GROUP_STRIDE = 1_000_000  # Row i of bulk group g has the key g * GROUP_STRIDE + i.
 STEP_KINDS = [
     "add",
@@ -26,6 +28,7 @@ STEP_KINDS = [
     "text_key",
     "index",
     "headquarters_statement",
+    "residual_rows",
 ]
 
 
@@ -36,6 +39,8 @@ def build_base_sql(group_row_count: int) -> str:
     return f"""
         CREATE TABLE ledger(author TEXT, sequence INTEGER, PRIMARY KEY(author, sequence));
         CREATE TABLE marker(id INTEGER PRIMARY KEY, item_count INTEGER);
+        CREATE TABLE version_row(id INTEGER PRIMARY KEY, latest_version INTEGER);
+        INSERT INTO version_row VALUES (1, 1);
         CREATE TABLE item(id INTEGER PRIMARY KEY, a TEXT, b TEXT, c TEXT, d TEXT);
         CREATE TABLE tag(id TEXT COLLATE NOCASE PRIMARY KEY, a TEXT, b TEXT) WITHOUT ROWID;
         CREATE TABLE assigned(id INTEGER PRIMARY KEY, a TEXT, b TEXT, c TEXT);
@@ -46,6 +51,13 @@ def build_base_sql(group_row_count: int) -> str:
         {build_series(TAG_COUNT)} INSERT INTO tag SELECT 'k' || i, 'base', 'base' FROM s;
         {build_series(GROUP_COUNT * group_row_count)} INSERT INTO bulk
           SELECT i / {group_row_count} * {GROUP_STRIDE} + i % {group_row_count}, 'base', 'base', 'base', NULL FROM s;"""
+
+
+def check_residual_rows(connection: sqlite3.Connection, version: int) -> list[list[str]]:
+    """Return an anomaly unless `version_row` has exactly the rows that the migrations up to `version` computed."""
+    rows = connection.execute("SELECT id, latest_version FROM version_row ORDER BY id").fetchall()
+    expected = [(number, version) for number in range(1, version + 1)][-VERSION_ROW_COUNT:]
+    return [["MIGRATION_ROWS", f"v{version} shows version_row={rows}"]] * (rows != expected)
 
 
 def build_versions(seed: int, migration_count: int, step_kinds: list[str]) -> list[dict | None]:
@@ -62,13 +74,14 @@ def build_versions(seed: int, migration_count: int, step_kinds: list[str]) -> li
     }
     versions = [None, dict(sql="", tables=tables, transformed=[], derived={}, defaults={})]
     derived_identities, defaults = set(), {}
+    table_step_kinds = [kind for kind in step_kinds if kind != "residual_rows"]
     while len(versions) < migration_count + 2:
         number = len(versions)
         version = dict(tables=copy.deepcopy(versions[-1]["tables"]), transformed=[], derived={}, defaults={})
         statements = []
         for table_id in generator.sample(["item", "assigned", "bulk"], generator.randint(2, 3)):
             table = version["tables"][table_id]
-            name, columns, kind = table["name"], table["columns"], generator.choice(step_kinds)
+            name, columns, kind = table["name"], table["columns"], generator.choice(table_step_kinds)
             column = generator.choice([key for key, identity in columns.items() if identity not in derived_identities])
             new_column = next(letter for letter in "abcdefghijklmnopqrstuvwxyz" if letter not in columns)
             new_identity = f"{table_id}.v{number}"
@@ -160,6 +173,12 @@ def build_versions(seed: int, migration_count: int, step_kinds: list[str]) -> li
                 table["indexed"] = columns[column]
             else:
                 statements.append(f"INSERT OR IGNORE INTO marker SELECT {number}, count(*) FROM marker")
+        if "residual_rows" in step_kinds:  # Rows that headquarters computes; see check_residual_rows.
+            statements += [
+                f"INSERT INTO version_row VALUES ({number}, 0)",
+                f"DELETE FROM version_row WHERE id = {number - VERSION_ROW_COUNT}",
+                "UPDATE version_row SET latest_version = (SELECT max(id) FROM version_row)",
+            ]
         statements += generate_typed_migration(random.Random(f"{seed}typed{number}"), number)
         version["sql"] = "".join(statement + ";\n" for statement in statements)
         versions.append(version)
