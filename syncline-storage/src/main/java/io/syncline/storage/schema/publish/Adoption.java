@@ -179,6 +179,14 @@ public final class Adoption {
     }
     checkEncoding();
     List<SchemaObject> objects = SchemaObject.readAll(source);
+    for (String tableName : unreplicatedTables) {
+      if (objects.stream().noneMatch(object -> object.isTable() && object.belongsTo(tableName))) {
+        throw new SynclineException(
+            Text.format(
+                "--unreplicated '%s' names no table of %s; repeat the option for each table",
+                tableName, source.getFile()));
+      }
+    }
     SchemaDraft.Settings settings =
         new SchemaDraft.Settings(unreplicatedTables, createdAtMillis, false);
     try (SchemaDraft draft = new SchemaDraft(target, Catalog.EMPTY, settings, diagnostics)) {
