@@ -5,4 +5,4 @@
 - **Cause:** `SqlChangeRecorder` waited for the write lock while it held the snapshot pin. Online migrations did the same.
 - **Fix:** Both use `WriteLocks.beginWithPinnedSnapshot`, which aborts to the SQL writer when a checkpoint holds the lock.
 - **Cost:** That merge is planned twice.
-- **Tests:** `repro/storage/checkpoint_deadlock.py`.
+- **Tests:** `LockTest.releasesSnapshotForBlockingCheckpoint`; `repro/storage/checkpoint_deadlock.py`.

@@ -15,7 +15,7 @@ from history.support import JOB_SCHEMA_SQL
 def read_files_in_statement(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(JOB_SCHEMA_SQL)
     fleet.add_devices("a")
-    file_names = [] if is_control else ["data.db", "data.db-shm"]
+    file_names = [] if is_control else ["data.db-shm"]
     source_file = Path(__file__).parent / "support/ReadFilesInStatement.java"
     command = ["java", "-cp", get_class_path(), source_file, fleet.root / "a", *file_names]
     confirmed_keys = []

@@ -41,13 +41,14 @@ final class ConnectionLocks {
     runCheck(
         "the transaction was rolled back",
         () -> {
+          monitor.readLossCount();
           checkNoLoss();
           monitor.checkFiles();
         });
   }
 
   private void checkNoLoss() {
-    if (monitor.readLossCount() != initialLossCount) {
+    if (monitor.readIndexLossCount() != initialLossCount) {
       throw new SynclineException(LockMonitor.LOCK_LOSS_PROBLEM);
     }
   }

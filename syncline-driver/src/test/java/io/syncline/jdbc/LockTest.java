@@ -7,12 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
+import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.storage.row.SqlChangeRecorder;
+import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -83,6 +88,41 @@ class LockTest extends FleetTestBase {
       Files.delete(fleet.getHeadquartersDirectory().resolve("data.db-shm"));
       Files.delete(fleet.getHeadquartersDirectory().resolve("data.db-wal"));
       assertThatThrownBy(() -> executeSql(connection, INSERT)).hasMessageContaining("was deleted");
+    }
+  }
+
+  @Test
+  void releasesSnapshotForBlockingCheckpoint() throws Exception {
+    Path file = fleet.getHeadquartersDirectory().resolve("data.db");
+    try (Database checkpointer = Database.open(file, Clock.SYSTEM);
+        Database merger = Database.open(file, Clock.SYSTEM);
+        Connection connection = DriverManager.getConnection(url + "?busyTimeout=60000")) {
+      executeSql(connection, INSERT + "; SAVEPOINT s");
+      CompletableFuture<Void> checkpoint =
+          CompletableFuture.runAsync(
+              () -> {
+                while (checkpointer.queryLong("PRAGMA wal_checkpoint(TRUNCATE)") != 0) {
+                  Thread.onSpinWait();
+                }
+              });
+      while (merger.checkpointWal()) {
+        Thread.sleep(10);
+      }
+
+      merger.executeScript("PRAGMA busy_timeout = 30000");
+      try (SqlChangeRecorder recorder = new SqlChangeRecorder(merger, List.of())) {
+        assertThatThrownBy(
+                () -> {
+                  while (!checkpoint.isDone()) {
+                    recorder.recordChanges(() -> {});
+                    Thread.sleep(10);
+                  }
+                })
+            .isInstanceOf(PageWriteAbortedException.class);
+      }
+      executeSql(connection, "DELETE FROM work_order; RELEASE s");
+      checkpoint.get();
+      assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
     }
   }
 

@@ -37,23 +37,28 @@ public final class OutboxSql {
   private OutboxSql() {}
 
   /**
-   * An update that ends directly after its start changed no column, and is not an edit. A
-   * correlated subquery would scan the outbox for each record if ANALYZE has run on an empty one.
+   * An update that ends directly after its start changed no column, and is not an edit. The
+   * preceding record is found by key lookups, because ANALYZE of an empty outbox turns a range
+   * search into a scan.
    */
   private static String createCountQuery(String initialCount, String afterSequence) {
     return Text.format(
         """
-        SELECT %6$s + count(*) FROM (
-          SELECT %2$s AS kind, lag(%2$s) OVER (ORDER BY sequence) AS previous_kind
-          FROM %1$s WHERE sequence > %7$s AND operation <> 0)
-        WHERE kind >= %3$d AND (kind <> %4$d OR previous_kind <> %5$d)""",
+        SELECT %6$s + count(*) FROM %1$s AS record
+        WHERE sequence > %7$s AND %2$s >= %3$d AND (%2$s <> %4$d OR (
+          WITH RECURSIVE earlier(position, kind) AS (
+            SELECT record.sequence, NULL UNION ALL
+            SELECT position - 1, (SELECT %2$s FROM %1$s WHERE sequence = position - 1 AND operation <> 0)
+            FROM earlier WHERE kind IS NULL AND position > %8$s)
+          SELECT max(kind) FROM earlier) <> %5$d)""",
         TABLE,
         KIND_SQL,
         RecordKind.INSERT_END.code,
         RecordKind.UPDATE_END.code,
         RecordKind.UPDATE_START.code,
         initialCount,
-        afterSequence);
+        afterSequence,
+        FIRST_SEQUENCE);
   }
 
   private static String selectCheckpointValue(String name) {

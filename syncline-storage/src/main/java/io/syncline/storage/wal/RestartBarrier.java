@@ -41,6 +41,9 @@ public final class RestartBarrier implements AutoCloseable {
         guard.tryRestartWal();
       }
       isEffective = !guard.isRestartDue();
+      if (!isEffective) {
+        reader.clearBarrier(); // The lock can belong to a checkpoint that waits for this reader.
+      }
     }
     return isEffective;
   }

@@ -71,11 +71,20 @@ public final class LockMonitor implements AutoCloseable {
   /** Restores released locks, and returns how often the transactions' locks were lost. */
   public synchronized long readLossCount() {
     try {
-      boolean isDatabaseRestored = databaseLock.restoreLock();
+      if (databaseLock.restoreLock()) {
+        checkFiles(); // Another process may have taken itself for the last one and deleted the WAL.
+      }
+      return readIndexLossCount();
+    } catch (IOException e) {
+      throw createError(file, e);
+    }
+  }
+
+  /** Like {@link #readLossCount}, but skips the database's lock, which only a commit needs. */
+  public synchronized long readIndexLossCount() {
+    try {
       if (indexLock.restoreLock()) {
         lossCount++;
-      } else if (isDatabaseRestored) {
-        checkFiles(); // Another process may have taken itself for the last one and deleted the WAL.
       }
       return lossCount;
     } catch (IOException e) {
@@ -107,7 +116,10 @@ public final class LockMonitor implements AutoCloseable {
   @Override
   public synchronized void close() {
     MONITORS.remove(this);
-    databaseLock.close();
-    indexLock.close();
+    try (databaseLock) {
+      indexLock.close();
+    } catch (IOException e) {
+      throw createError(file, e);
+    }
   }
 }

@@ -1,12 +1,13 @@
 package io.syncline.storage.page.file;
 
 import java.io.File;
-import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,13 @@ final class SharedByteLock implements AutoCloseable {
    */
   private @Nullable Pattern rangePattern;
 
-  /** The descriptor through which the lock was last held. */
-  private @Nullable String descriptor;
+  /** The fdinfo file of the descriptor through which the lock was last held. */
+  private @Nullable RandomAccessFile infoFile;
+
+  /** The last content of that file that showed the lock. */
+  private @Nullable String heldInfo;
+
+  private final byte[] buffer = new byte[4096];
 
   SharedByteLock(Path file, boolean isWritable, long offset) throws IOException {
     this.file = file;
@@ -60,7 +66,7 @@ final class SharedByteLock implements AutoCloseable {
   }
 
   private boolean isHeld(Pattern pattern) throws IOException {
-    if (descriptor != null && holdsLock(descriptor, pattern)) {
+    if (showsLock(pattern)) {
       return true;
     }
     String[] candidates = DESCRIPTOR_DIRECTORY.toFile().list();
@@ -68,30 +74,56 @@ final class SharedByteLock implements AutoCloseable {
       throw new IOException("cannot list " + DESCRIPTOR_DIRECTORY);
     }
     for (String candidate : candidates) {
-      if (hasSameInode(DESCRIPTOR_DIRECTORY.resolve(candidate)) && holdsLock(candidate, pattern)) {
-        descriptor = candidate;
+      if (hasSameInode(DESCRIPTOR_DIRECTORY.resolve(candidate))
+          && tryOpenInfo(candidate)
+          && showsLock(pattern)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean holdsLock(String candidate, Pattern pattern) throws IOException {
-    File infoFile = INFO_DIRECTORY.resolve(candidate).toFile();
-    // Unlike a channel, this stream ignores an interrupt.
-    try (FileInputStream input = new FileInputStream(infoFile)) {
-      return pattern
-          .matcher(new String(input.readAllBytes(), StandardCharsets.US_ASCII))
-          .results()
-          .anyMatch(
-              range ->
-                  Long.parseLong(range.group(1)) <= offset
-                      && offset <= Long.parseLong(range.group(2)));
+  private boolean tryOpenInfo(String descriptor) throws IOException {
+    closeInfo();
+    File path = INFO_DIRECTORY.resolve(descriptor).toFile();
+    try {
+      infoFile = new RandomAccessFile(path, "r"); // Unlike a channel, it ignores an interrupt.
+      return true;
     } catch (IOException e) {
-      if (infoFile.exists()) {
+      if (path.exists()) {
         throw e;
       }
       return false;
+    }
+  }
+
+  private boolean showsLock(Pattern pattern) {
+    if (infoFile == null) {
+      return false;
+    }
+    try {
+      infoFile.seek(0);
+      String info =
+          new String(buffer, 0, Math.max(0, infoFile.read(buffer)), StandardCharsets.US_ASCII);
+      if (!info.equals(heldInfo)
+          && pattern.matcher(info).results().noneMatch(this::containsOffset)) {
+        return false;
+      }
+      heldInfo = info;
+      return true;
+    } catch (IOException e) {
+      return false; // The descriptor was closed.
+    }
+  }
+
+  private boolean containsOffset(MatchResult range) {
+    return Long.parseLong(range.group(1)) <= offset && offset <= Long.parseLong(range.group(2));
+  }
+
+  private void closeInfo() throws IOException {
+    if (infoFile != null) {
+      infoFile.close();
+      infoFile = null;
     }
   }
 
@@ -104,7 +136,8 @@ final class SharedByteLock implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     rangePattern = null;
+    closeInfo();
   }
 }
