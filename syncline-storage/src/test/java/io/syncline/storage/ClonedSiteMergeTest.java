@@ -12,6 +12,8 @@ import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,7 +70,6 @@ class ClonedSiteMergeTest {
   }
 
   @Test
-  @ExpectedFailure("sync15")
   void hidesLateEditWhileWriteOfCloneIsInTransit() {
     assertLateEditIsHidden(clone);
   }
@@ -84,7 +85,7 @@ class ClonedSiteMergeTest {
     mergeBatches(reader, writeState(depot, "collected"));
     Batch inTransit = writeState(delayedAuthor, "in transit");
     Batch unrelated = fleet.commitBatch(original, "INSERT INTO job VALUES (2, 'new')");
-    mergeBatches(depot, inTransit, unrelated, late);
+    depot.mergeBatches(List.of(inTransit, unrelated, late), Map.of(1L, 1L));
     mergeBatches(reader, unrelated);
     fleet.advanceClock(Duration.ofDays(1).toMillis());
     new Horizon(Timestamp.toClock(fleet.getEpochMillis()), 1).storeHorizon(reader.getDatabase());

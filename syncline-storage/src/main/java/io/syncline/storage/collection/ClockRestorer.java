@@ -100,6 +100,31 @@ final class ClockRestorer {
     return times;
   }
 
+  /**
+   * Returns whether {@code local} does not show a write of {@code source} that satisfies {@code
+   * isCollected}. A cloned site's write can precede its author's greatest applied clock.
+   */
+  static boolean lacksCollectedWrite(
+      Table table, RowState local, RowState source, Predicate<Timestamp> isCollected) {
+    if (local.isVisible() != source.isVisible()) {
+      Timestamp time = source.isVisible() ? source.insertTime() : source.deleteTime();
+      return time != null && time.clock() > local.getMaxClock() && isCollected.test(time);
+    }
+    for (Cell cell : source.cells()) {
+      Cell localCell = local.findCell(cell.columnId());
+      Column column = table.getColumn(cell.columnId());
+      if (localCell != null
+          && !isWrite(localCell.timestamp())
+          && !column.isDropped()
+          && cell.value() != null
+          && isCollected.test(cell.timestamp())
+          && !hasSameValue(localCell, cell)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the INSERT and the DELETE. */
   private RowState restoreRowTimes(Table table, RowState local, RowState source) {
     RowState times = local.withCells(List.of());

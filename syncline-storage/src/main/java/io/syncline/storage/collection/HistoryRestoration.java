@@ -14,6 +14,7 @@ import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowStateReader;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockRecords;
@@ -68,6 +69,11 @@ public final class HistoryRestoration {
    */
   private final Map<RowReference, byte[]> undecidedRecords = new HashMap<>();
 
+  /** For each row that lacks a write of the source, the vector that covers that write. */
+  private final Map<RowReference, VersionVector> awaitedVectors = new HashMap<>();
+
+  private VersionVector sourceVector = new VersionVector();
+
   private final Map<ClockRestorer.Delete, Batch> heldDeletes = new HashMap<>();
 
   /** The rows of the last query, and whether the table had each. */
@@ -109,6 +115,28 @@ public final class HistoryRestoration {
   private record RowWrite(Batch batch, BitSet columnIds) {
     boolean writesColumn(int columnId) {
       return columnIds.get(0) || columnIds.get(columnId);
+    }
+
+    /**
+     * A batch after {@code maxCollectedClock} is late only by its schema version, and wins against
+     * every collected write. It needs only the other columns of transforms.
+     */
+    List<Timestamp> listHidingWrites(
+        Table table, RowState local, RowState source, long maxCollectedClock) {
+      boolean hasTransforms = table.getLineage().hasDerivedColumns();
+      if (batch.header().minClock() <= maxCollectedClock) {
+        return ClockRestorer.listHidingWrites(
+            table, local, source, columnId -> hasTransforms || writesColumn(columnId));
+      } else if (!hasTransforms || (!local.isVisible() && source.deleteTime() == null)) {
+        return new ArrayList<>();
+      }
+      return ClockRestorer.listHidingWrites(
+          table,
+          local,
+          source,
+          columnId ->
+              table.getColumn(columnId).derivation() != null
+                  || (table.getLineage().isSource(columnId) && !columnIds.get(columnId)));
     }
   }
 
@@ -169,6 +197,7 @@ public final class HistoryRestoration {
     } else if (isPassFinished) {
       return startPass(source);
     }
+    sourceVector = source.applied();
     Selection current = selection;
     Map<RowReference, byte[]> records = new LinkedHashMap<>();
     for (RowReference row : queriedRows.keySet()) {
@@ -316,13 +345,8 @@ public final class HistoryRestoration {
     remainingRows
         .computeIfAbsent(new RowReference(tableId, change.key()), row -> new ArrayList<>())
         .add(new RowWrite(batch, columnIds));
-    if (change.insertTime() != null
-        || change.deleteTime() != null
-        || table.getLineage().hasDerivedColumns()) {
-      columnIds.set(0);
-    } else {
-      change.cells().forEach(cell -> columnIds.set(cell.columnId()));
-    }
+    columnIds.set(0, change.insertTime() != null || change.deleteTime() != null);
+    change.cells().forEach(cell -> columnIds.set(cell.columnId()));
     if (change.deleteTime() != null) {
       heldDeletes.put(new ClockRestorer.Delete(tableId, change.key(), change.deleteTime()), batch);
     }
@@ -387,6 +411,7 @@ public final class HistoryRestoration {
     ClockRestorer restorer =
         new ClockRestorer(Horizon.readHorizon(database), appliedClocks, heldDeletes.keySet());
     LateBatches batches = selection.batches;
+    VersionVector appliedVector = new VersionVector(new AppliedBatches(database).getVector());
     Predicate<Timestamp> isMissing = createMissingTest(selection);
     // An applied write inside the horizon would still be in the row's clock.
     long maxCollectedClock = Horizon.readHorizon(database).clock() - 1;
@@ -410,12 +435,17 @@ public final class HistoryRestoration {
             RowState local = states.readState(table, row.key());
             boolean isDeletedSinceQuery =
                 queriedRows.getOrDefault(row, false) && !local.isVisible();
+            boolean isWriteInTransit =
+                unsealed == null
+                    && ClockRestorer.lacksCollectedWrite(table, local, source, isCollected)
+                    && !appliedVector.covers(
+                        awaitedVectors.computeIfAbsent(row, unused -> sourceVector));
             boolean hasDecidedWrite = false;
             for (RowWrite write : Objects.requireNonNull(remainingRows.get(row))) {
               List<Timestamp> times =
-                  ClockRestorer.listHidingWrites(table, local, source, write::writesColumn);
+                  write.listHidingWrites(table, local, source, maxCollectedClock);
               times.removeIf(isCollected);
-              if (times.stream().anyMatch(isMissing)) {
+              if (isWriteInTransit || times.stream().anyMatch(isMissing)) {
                 undecided.computeIfAbsent(row, unused -> new ArrayList<>()).add(write);
                 undecidedRecords.put(row, record);
               } else {
@@ -466,6 +496,7 @@ public final class HistoryRestoration {
     remainingRows.clear();
     heldDeletes.clear();
     undecidedRecords.clear();
+    awaitedVectors.clear();
     undecidedRows.clear();
   }
 

@@ -9,6 +9,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.Delivery;
+import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.integrity.ContentScanner;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowStateReader;
@@ -74,6 +75,18 @@ public final class SnapshotRecovery {
             }
             return true;
           });
+    }
+  }
+
+  /**
+   * Returns whether {@code snapshotFile} lacks a sealed batch of {@code database} that precedes its
+   * horizon.
+   */
+  public static boolean excludesSealedBatch(Path snapshotFile, Database database) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      return new AppliedBatches(snapshot)
+          .selectUnapplied(new SealedBatches(database).listBatches(0, Integer.MAX_VALUE)).stream()
+              .anyMatch(Horizon.readHorizon(snapshot)::excludesBatch);
     }
   }
 

@@ -8,10 +8,11 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Admits one running copy of each neighbor. Each start of a depot draws an instance id. A second id
- * is refused while the link of the first still receives data, and the refused copy stops.
+ * is refused, and stops, if the first sends a heartbeat after that handshake. It is only
+ * disconnected while older data of the first arrives, which a proxy can deliver long after a crash.
  */
 final class ServerInstances {
-  /** Data that a dead process has sent arrives within this many heartbeats. */
+  /** Without a buffering proxy, the data of a dead process arrives within this many heartbeats. */
   private static final int DRAIN_HEARTBEAT_COUNT = 1;
 
   /** A running peer sends something within this many heartbeats. */
@@ -44,15 +45,28 @@ final class ServerInstances {
     }
   }
 
-  /** Completes with whether another instance of {@code siteId} is connected and running. */
+  /**
+   * Completes with whether another instance of {@code siteId} is connected and running. Fails if
+   * that cannot be decided yet.
+   */
   CompletableFuture<Boolean> isDuplicate(int siteId, long peerInstanceId) {
     return peerInstanceIds.entrySet().stream()
         .filter(entry -> entry.getValue() != peerInstanceId)
         .map(Map.Entry::getKey)
         .filter(link -> link.isOpen() && link.getPeer().siteId() == siteId)
         .findFirst()
-        .map(this::isReceiving)
+        .map(
+            link -> isReceiving(link).thenApply(isReceiving -> isReceiving && confirmRunning(link)))
         .orElse(CompletableFuture.completedFuture(false));
+  }
+
+  private boolean confirmRunning(Link link) {
+    if (link.getHeartbeatAgeMillis()
+        > LIVENESS_HEARTBEAT_COUNT * services.getSettings().heartbeatMillis()) {
+      throw Link.createUnreachableError(
+          "data of an earlier instance of the peer is still arriving");
+    }
+    return true;
   }
 
   private CompletableFuture<Boolean> isReceiving(Link link) {

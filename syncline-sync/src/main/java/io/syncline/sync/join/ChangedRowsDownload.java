@@ -17,6 +17,7 @@ import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.Worker;
+import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.SnapshotProto.ChangeBytes;
 import io.syncline.sync.snapshot.SnapshotProto.ChangesRequest;
 import java.io.IOException;
@@ -43,7 +44,6 @@ final class ChangedRowsDownload {
 
   private final NodeServices services;
 
-  private final Path filePrefix;
   private final Path snapshotFile;
   private final Path internalTablesFile;
   private final Path recordFile;
@@ -70,9 +70,11 @@ final class ChangedRowsDownload {
     this.clockCheck = clockCheck;
     this.progress = progress;
     // The download of an earlier round can still be waiting, so each has its own files.
-    filePrefix = Path.of(services.getSite().getSnapshotDownloadFile() + ".copy-");
+
     snapshotFile =
-        Path.of(filePrefix + Long.toHexString(services.getEnvironment().getRandom().nextLong()));
+        Path.of(
+            getFilePrefix(services.getSite())
+                + Long.toHexString(services.getEnvironment().getRandom().nextLong()));
     internalTablesFile = Path.of(snapshotFile + ".internal");
     recordFile = Path.of(snapshotFile + ".changes");
     Environment environment = services.getEnvironment();
@@ -272,12 +274,26 @@ final class ChangedRowsDownload {
     arrival.complete(true);
   }
 
-  private FileChannel openRecordFile() {
+  private static Path getFilePrefix(Site site) {
+    return Path.of(site.getSnapshotDownloadFile() + ".copy-");
+  }
+
+  /** Deletes the files of earlier downloads. */
+  static void deleteFiles(Site site) {
+    Path filePrefix = getFilePrefix(site);
     try {
       DurableFiles.listDirectory(DurableFiles.getParentDirectory(filePrefix)).stream()
           .filter(
               file -> file.getFileName().toString().startsWith(filePrefix.getFileName().toString()))
           .forEach(DurableFiles::deleteRecursively);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("list", site.getDirectory(), e);
+    }
+  }
+
+  private FileChannel openRecordFile() {
+    deleteFiles(services.getSite());
+    try {
       return FileChannel.open(
           recordFile,
           StandardOpenOption.CREATE,

@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.storage.NonBlockingJoin;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.SkippedEntries;
+import io.syncline.storage.collection.SnapshotRecovery;
 import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamLog;
@@ -13,11 +14,14 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.control.SnapshotExchange;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
@@ -153,9 +157,11 @@ public final class SnapshotCatchUp {
     return services
         .getReplica()
         .submit(
-            replica ->
-                SkippedEntries.confirmMark(replica.getDatabase())
-                    && replica.getSchema().getVersion() == replica.getSchema().getLatestVersion())
+            replica -> {
+              clearChangedRowsAttempt();
+              return SkippedEntries.confirmMark(replica.getDatabase())
+                  && replica.getSchema().getVersion() == replica.getSchema().getLatestVersion();
+            })
         .thenCompose(
             isNeeded -> {
               if (!isNeeded) {
@@ -185,14 +191,23 @@ public final class SnapshotCatchUp {
         new SlowDownloadDetector(services.getClock(), progress, exchange::cancelDownload);
     return exchange
         .startDownload(file, canDecline() ? detector : progress, request)
-        .thenCompose(unused -> loadDownload(file, clockCheck))
+        .thenCompose(unused -> loadDownload(file, clockCheck, staleCount == MAX_STALE_COUNT))
         .exceptionallyCompose(
             failure -> {
               RuntimeException cause = Futures.unwrapFailure(failure);
               if (cause instanceof SlowDownloadDetector.SlowDownloadException) {
-                return loadChangedRows(
-                    new ChangedRowsDownload(services, clockCheck, detector::reportChangedRows),
-                    link);
+                isFirstSnapshot = false;
+                return services
+                    .getReplica()
+                    .submit(replica -> tryMarkChangedRowsAttempt())
+                    .thenCompose(
+                        isFirstAttempt ->
+                            isFirstAttempt
+                                ? loadChangedRows(
+                                    new ChangedRowsDownload(
+                                        services, clockCheck, detector::reportChangedRows),
+                                    link)
+                                : CompletableFuture.completedFuture(Optional.empty()));
               } else if (cause instanceof StaleSnapshotException && staleCount < MAX_STALE_COUNT) {
                 return awaitDepotMerge()
                     .thenCompose(
@@ -206,6 +221,34 @@ public final class SnapshotCatchUp {
               }
               return CompletableFuture.failedFuture(failure);
             });
+  }
+
+  /**
+   * Permits a new download of changed rows, and deletes the partial snapshot that preceded the
+   * last.
+   */
+  private void clearChangedRowsAttempt() {
+    if (Files.exists(getAttemptMarkerFile())) {
+      DatabaseFiles.deleteDatabase(services.getSite().getSnapshotDownloadFile());
+      ChangedRowsDownload.deleteFiles(services.getSite());
+      DurableFiles.deleteRecursively(getAttemptMarkerFile());
+    }
+  }
+
+  /**
+   * Returns false if changed rows were requested since the last complete pull. Unlike the log and a
+   * whole snapshot, they do not resume in a later round.
+   */
+  private boolean tryMarkChangedRowsAttempt() {
+    try {
+      return getAttemptMarkerFile().toFile().createNewFile();
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("create", getAttemptMarkerFile(), e);
+    }
+  }
+
+  private Path getAttemptMarkerFile() {
+    return services.getSite().getDirectory().resolve("changed-rows.attempt");
   }
 
   private boolean canDecline() {
@@ -249,7 +292,8 @@ public final class SnapshotCatchUp {
     return delay;
   }
 
-  private CompletableFuture<Optional<MergeResult>> loadDownload(Path file, Runnable clockCheck) {
+  private CompletableFuture<Optional<MergeResult>> loadDownload(
+      Path file, Runnable clockCheck, boolean isLastAttempt) {
     boolean canDecline = canDecline();
     isFirstSnapshot = false;
     return services
@@ -257,7 +301,10 @@ public final class SnapshotCatchUp {
         .submitUpdate(log -> SnapshotRanges.importRanges(file, log))
         .thenCompose(
             unused ->
-                loadFile(file, replica -> joinOrReplace(replica, file, canDecline, clockCheck)));
+                loadFile(
+                    file,
+                    replica ->
+                        joinOrReplace(replica, file, canDecline, isLastAttempt, clockCheck)));
   }
 
   private CompletableFuture<Optional<MergeResult>> loadFile(
@@ -280,12 +327,20 @@ public final class SnapshotCatchUp {
   }
 
   private Optional<MergeResult> joinOrReplace(
-      Replica replica, Path file, boolean canDecline, Runnable clockCheck) {
+      Replica replica, Path file, boolean canDecline, boolean isLastAttempt, Runnable clockCheck) {
     try {
       return canDecline
           ? NonBlockingJoin.tryMergeSnapshot(replica, file, services.getClock())
           : Optional.of(replica.mergeSnapshot(file));
     } catch (ReplacementNeededException e) {
+      if (isLastAttempt
+          && services.getSite().getIdentity().role() == Role.HEADQUARTERS
+          && SnapshotRecovery.excludesSealedBatch(file, replica.getDatabase())) {
+        // The depot awaits row clocks from headquarters, which has lost them in a restore.
+        SnapshotRecovery.dateCollectedEdits(
+            file, replica.getDatabase(), replica.getOutbox(), replica.getSchema().getCatalog());
+        return Optional.of(replica.mergeSnapshot(file));
+      }
       return replaceContents(replica, file, canDecline, clockCheck);
     }
   }

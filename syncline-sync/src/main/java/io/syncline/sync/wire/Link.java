@@ -40,12 +40,18 @@ public final class Link implements ConnectionHandler {
   private static final int MAX_HEARTBEAT_BYTES = 256;
 
   private static final int MAX_IDLE_HANDSHAKE_HEARTBEAT_COUNT = 60;
+  private static final long MAX_DRIFT_MILLIS_PER_HEARTBEAT = 1;
 
   private final TrafficCounters counters;
   private final long maxPendingByteCount;
   private final Deque<Message> heldMessages = new ArrayDeque<>();
   private Clock clock;
   private long peerLeadMillis;
+
+  /** The greatest recent lead of a heartbeat. It decays only as fast as clocks drift. */
+  private long maxLeadMillis;
+
+  private long heartbeatSendMillis;
   private Listener listener;
   private @Nullable Connection connection;
   private boolean isOpen;
@@ -257,6 +263,12 @@ public final class Link implements ConnectionHandler {
   /** Takes the result of the handshake's clock check. */
   public void setPeerLeadMillis(long leadMillis) {
     peerLeadMillis = leadMillis;
+    maxLeadMillis = leadMillis;
+  }
+
+  /** Returns the time since the peer sent the last received heartbeat, including queueing delay. */
+  public long getHeartbeatAgeMillis() {
+    return clock.getEpochMillis() - heartbeatSendMillis;
   }
 
   /** Throws if a handshake has long carried nothing but heartbeats. Call it on each tick. */
@@ -382,6 +394,8 @@ public final class Link implements ConnectionHandler {
   private void checkPeerClock(long peerMillis) {
     long leadMillis = ClockComparison.checkEpochMillis(peerMillis) - clock.getEpochMillis();
     peerLeadMillis = Math.max(leadMillis, peerLeadMillis - ClockSample.MIN_STEP_MILLIS);
+    maxLeadMillis = Math.max(leadMillis, maxLeadMillis - MAX_DRIFT_MILLIS_PER_HEARTBEAT);
+    heartbeatSendMillis = peerMillis - maxLeadMillis;
     if (peerMillis > clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS) {
       throw createUnreachableError("the peer's clock is more than five minutes ahead");
     }
