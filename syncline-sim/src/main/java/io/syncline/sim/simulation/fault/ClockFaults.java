@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 
-/** Steps of wall clocks. Depots are wrong only among three or more, and one is always right. */
+/** Steps of wall clocks. Depots are wrong only among two or more, and one is always right. */
 final class ClockFaults implements FaultGroup {
-  private static final int MIN_DEPOT_COUNT = 3;
+  private static final int MIN_DEPOT_COUNT = 2;
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final long MAX_TOLERATED_ERROR_MILLIS = Duration.ofMinutes(4).toMillis();
   private static final long YEAR_2099_MILLIS = Instant.parse("2099-01-01T00:00:00Z").toEpochMilli();
@@ -73,13 +73,25 @@ final class ClockFaults implements FaultGroup {
     long offsetMillis = drawLargeOffset();
     SimulatedSite first = context.chooseElement(depots);
     SimulatedSite second = context.chooseElement(depots);
-    setOffset(first, offsetMillis);
-    // Two depots share a wrong time server. Only an uptime tells them from two right ones.
-    if (context.random.nextBoolean()
-        && !(isUncheckedSinceBoot(first) && isUncheckedSinceBoot(second))) {
-      setOffset(second, offsetMillis);
+    setDepotOffset(first, offsetMillis);
+    // Two depots share a wrong time server.
+    if (depots.size() > 2 && context.random.nextBoolean()) {
+      setDepotOffset(second, offsetMillis);
     }
     return true;
+  }
+
+  private void setDepotOffset(SimulatedSite depot, long offsetMillis) {
+    boolean reboots = !depot.isDown() && context.random.nextBoolean();
+    if (reboots) {
+      context.recordStep(depot + " reboots");
+      context.powerOff(depot);
+      depot.getHost().reboot();
+    }
+    setOffset(depot, offsetMillis);
+    if (reboots) {
+      context.startSite(depot);
+    }
   }
 
   /** Two hosts are rarely wrong by the same amount, and never both in the year 2099. */
@@ -106,18 +118,6 @@ final class ClockFaults implements FaultGroup {
   /** The previous release does not restamp within the checker's bounds. */
   private static boolean canStepClock(SimulatedSite site) {
     return hasRightClock(site) && !site.hasPreviousRelease();
-  }
-
-  private static boolean isUncheckedSinceBoot(SimulatedSite depot) {
-    return depot.hasReplica()
-        && depot
-            .getReplica()
-            .getOutbox()
-            .findLastClockCheck()
-            .filter(
-                check ->
-                    check.sample().uptime().originId() != depot.getHost().getUptime().originId())
-            .isPresent();
   }
 
   private static boolean hasRightClock(SimulatedSite site) {

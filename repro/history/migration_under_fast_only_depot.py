@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""B5, P5: an only depot whose uptime shows a step of two hours must publish no rows that are dated in the future."""
+
+from support import HOUR_S, JOB_SCHEMA_SQL, MachineClocks
+from fleet import Fleet, SetupError, check_equal, run_scenario
+
+
+def publish_under_fast_clock(fleet: Fleet, is_control: bool) -> None:
+    clocks = MachineClocks(fleet)
+    fleet.start_headquarters(JOB_SCHEMA_SQL)
+    fleet.add_devices("a")
+    fleet.sync_all()
+    clocks.set_clock_error("hq", 0 if is_control else 2 * HOUR_S)  # The trigger.
+    try:
+        fleet.publish_migration("INSERT INTO job VALUES (3, 'new'); UPDATE job SET note = (SELECT max(id) FROM job);")
+    except SetupError as error:
+        if is_control:
+            raise
+        if "--assume-current" in str(error):  # The operator follows the advice. A refusal loses nothing.
+            migrations_directory = fleet.root / "migrations"
+            fleet.run_command("migrate", "hq", migrations_directory, "--yes", "--assume-current", expected_code=None)
+    clocks.set_clock_error("hq", 0)
+    fleet.sync_all()
+    check_equal(fleet.get_status("a")["future_timestamp"], None, "future_timestamp of a")
+
+
+run_scenario(publish_under_fast_clock)
