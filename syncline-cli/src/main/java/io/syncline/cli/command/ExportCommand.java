@@ -51,6 +51,7 @@ final class ExportCommand extends BaseCommand {
     }
     DurableFiles.checkReplaceable(file, EditExporter.FIRST_LINE);
     try (Replica replica = Site.openReplicaOnly(directory, databaseFile, getContext().clock())) {
+      DurableFiles.deleteAbandonedFiles(file);
       DurableFiles.writePrivateFile(file, stream -> writeScript(replica, stream));
     }
     reportOption.printOutcome(

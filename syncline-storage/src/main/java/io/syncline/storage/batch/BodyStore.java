@@ -135,9 +135,17 @@ public final class BodyStore {
         new SQLException("a stored batch is damaged", null, SQLiteErrorCode.SQLITE_CORRUPT.code));
   }
 
+  /** Returns false for a file of format version 1, without reading its metadata. */
+  public static boolean hasParity(Database database) {
+    return database.queryLong("SELECT 1 FROM sqlite_schema WHERE name = '_syncline_applied'") == 0;
+  }
+
   /** Reads every stored batch, and describes the first one that differs from its hash. */
   public static Optional<String> findDefect(Database database) {
     try {
+      if (!hasParity(database)) {
+        return Optional.empty(); // Only the upgrade can read them.
+      }
       BodyStore bodies = new BodyStore(database);
       database.forEachRow(
           "SELECT header, hash FROM _syncline_sealed UNION ALL SELECT header, hash FROM _syncline_held UNION ALL SELECT header, hash FROM _syncline_unverified",

@@ -6,6 +6,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.BodyStore;
 import io.syncline.storage.integrity.TableCheck;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
@@ -131,6 +132,7 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
 
   private static void completeRequiredTables(
       Database template, Database copy, Set<String> damagedTables) {
+    boolean isFormatVersion1 = !BodyStore.hasParity(copy);
     if (damagedTables.contains(SCHEMA_TABLE)) {
       for (SchemaObject object : SchemaObject.readAll(template)) {
         if (object.tableName().startsWith("_syncline_")
@@ -144,6 +146,9 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
     REQUIRED_TABLES.stream()
         .filter(damagedTables::contains)
         .forEach(name -> ReadableRows.copyRows(template, copy, name));
+    if (isFormatVersion1) {
+      copy.execute("UPDATE _syncline_meta SET value = 1 WHERE name = 'format_version'");
+    }
     if (damagedTables.contains("_syncline_migration")) {
       copy.execute(
           "UPDATE _syncline_migration SET is_applied = version <= (SELECT max(schema_version) FROM _syncline_commit_point)");

@@ -13,7 +13,9 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.row.TableRows;
+import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.Statement;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,8 +23,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -48,27 +53,44 @@ public final class DropArchive {
         Text.format("V%d-%.8s.db", migration.getVersion(), migration.getHash()));
   }
 
-  /** Returns what this site must archive for the known {@code migration}. */
-  List<DroppedData> findDrops(Migration migration) {
-    return schema.getSiteId() != Migration.AUTHOR_SITE_ID
-        ? List.of()
-        : DroppedData.findAll(
-            schema
-                .findMigration(migration.getVersion() - 1)
-                .map(Migration::getCatalog)
-                .orElse(Catalog.EMPTY),
-            migration.getCatalog());
+  /**
+   * Returns whether the steps of the known {@code migration} can remove data that this site
+   * archives.
+   */
+  boolean mayNeedArchive(Migration migration) {
+    return schema.getSiteId() == Migration.AUTHOR_SITE_ID
+        && (!findDrops(migration).isEmpty() || new LocalRemovals(migration).canRemoveData());
+  }
+
+  private List<DroppedData> findDrops(Migration migration) {
+    return DroppedData.findAll(
+        schema
+            .findMigration(migration.getVersion() - 1)
+            .map(Migration::getCatalog)
+            .orElse(Catalog.EMPTY),
+        migration.getCatalog());
   }
 
   /** Adds the data in one transaction, which is durable when this method returns. */
   void writeArchive(Migration migration) {
+    if (schema.getSiteId() != Migration.AUTHOR_SITE_ID) {
+      return;
+    }
+    // The steps of version 1 do not run on an adopted file.
+    List<String> localTables =
+        migration.getHeader().isAdopted()
+            ? List.of()
+            : new LocalRemovals(migration).listTables(schema);
     List<DroppedData> drops = findDrops(migration);
     List<ResidualBatch> deletions = findDeletions(migration);
-    if (!drops.isEmpty() || !deletions.isEmpty()) {
+    if (!drops.isEmpty() || !deletions.isEmpty() || !localTables.isEmpty()) {
       createDirectory();
       try (Database archive = Database.createWithRollbackJournal(getFile(migration))) {
+        // With FULL, a power loss can undo the journal's deletion, and so roll the commit back.
+        archive.executeScript("PRAGMA synchronous = EXTRA");
         archive.runInTransaction(
             () -> {
+              localTables.forEach(name -> copyLocalTable(name, archive));
               for (DroppedData drop : drops) {
                 boolean deletesRows =
                     deletions.removeIf(batch -> batch.tableId() == drop.table().getId());
@@ -85,10 +107,14 @@ public final class DropArchive {
 
   private List<ResidualBatch> findDeletions(Migration migration) {
     List<ResidualBatch> deletions = new ArrayList<>();
-    if (schema.getSiteId() == Migration.AUTHOR_SITE_ID) {
-      for (ResidualBatch batch : migration.getResidualEffects().batches()) {
+    for (ResidualBatch batch : migration.getResidualEffects().batches()) {
+      Table table = schema.getCatalog().findTable(batch.tableId());
+      if (table != null) {
         AtomicBoolean hasDelete = new AtomicBoolean();
-        forEachDeletedKey(migration, batch, key -> hasDelete.set(true));
+        try (TableRows rows = new TableRows(schema.getDatabase(), table)) {
+          forEachDeletedKey(
+              migration, batch, key -> hasDelete.set(hasDelete.get() || rows.containsRow(key)));
+        }
         if (hasDelete.get()) {
           deletions.add(batch);
         }
@@ -97,30 +123,52 @@ public final class DropArchive {
     return deletions;
   }
 
+  /**
+   * A DELETE and an INSERT of one key are published as an UPDATE, so each row counts in which
+   * {@code batch} writes a column that has values before it.
+   */
   private void forEachDeletedKey(
       Migration migration, ResidualBatch batch, Consumer<RowKey> consumer) {
-    if (schema.getCatalog().findTable(batch.tableId()) != null) {
-      batch
-          .openBatch(hash -> new ResidualBlocks(schema.getDatabase()).findBlock(migration, hash))
-          .forEachRow(
-              (tableId, row) -> {
-                if (row.deleteTime() != null) {
-                  consumer.accept(row.key());
-                }
-              });
-    }
+    Table table = schema.getCatalog().getTable(batch.tableId());
+    Set<Integer> columnIds =
+        migration.getCatalog().getTable(table.getId()).getLiveColumns().stream()
+            .filter(column -> table.findColumn(column.id()) != null || column.derivation() != null)
+            .map(Column::id)
+            .collect(Collectors.toSet());
+    batch
+        .openBatch(hash -> new ResidualBlocks(schema.getDatabase()).findBlock(migration, hash))
+        .forEachRow(
+            (tableId, row) -> {
+              if (row.deleteTime() != null
+                  || row.cells().stream().anyMatch(cell -> columnIds.contains(cell.columnId()))) {
+                consumer.accept(row.key());
+              }
+            });
+  }
+
+  private void copyLocalTable(String tableName, Database archive) {
+    copyAllRows(
+        tableName,
+        TableInfo.readTable(schema.getDatabase(), tableName).getStoredColumns().stream()
+            .map(column -> quoteIdentifier(column.name()))
+            .toList(),
+        archive);
   }
 
   private void copyColumns(Table table, List<Column> columns, Database archive) {
     List<String> names =
         quoteNames(Stream.concat(table.getKeyColumns().stream(), columns.stream()).distinct());
+    copyAllRows(table.getName(), names, archive);
+  }
+
+  private void copyAllRows(String tableName, List<String> names, Database archive) {
     addRows(
         archive,
-        table,
+        tableName,
         names,
         target ->
             DroppedData.copyColumns(
-                schema.getDatabase(), quoteIdentifier(table.getName()), archive, target, names));
+                schema.getDatabase(), quoteIdentifier(tableName), archive, target, names));
   }
 
   private void copyDeletedRows(Migration migration, ResidualBatch batch, Database archive) {
@@ -131,7 +179,7 @@ public final class DropArchive {
     String parameters = String.join(", ", Collections.nCopies(names.size(), "?"));
     addRows(
         archive,
-        table,
+        table.getName(),
         names,
         target -> {
           try (TableRows rows = new TableRows(schema.getDatabase(), table);
@@ -160,8 +208,8 @@ public final class DropArchive {
    * @param writer inserts the rows into the table whose quoted name it receives
    */
   private static void addRows(
-      Database archive, Table table, List<String> names, Consumer<String> writer) {
-    String tableName = quoteIdentifier(table.getName());
+      Database archive, String name, List<String> names, Consumer<String> writer) {
+    String tableName = quoteIdentifier(name);
     archive.executeScript(
         Text.format("CREATE TABLE IF NOT EXISTS %s(%s)", tableName, String.join(", ", names)));
     if (archive.queryLong("SELECT 1 FROM " + tableName) == 0) {
@@ -184,6 +232,7 @@ public final class DropArchive {
   public void createDirectory() {
     try {
       Files.createDirectories(directory);
+      DatabaseFiles.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
     } catch (IOException e) {
       throw new SynclineException(
           Text.format("cannot create the archive directory %s: %s", directory, e), e);

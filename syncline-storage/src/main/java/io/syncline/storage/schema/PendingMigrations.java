@@ -145,7 +145,7 @@ public final class PendingMigrations {
     return !migration.getResidualEffects().batches().isEmpty()
         || new StagedEdits(database).hasEdits(migration)
         || !SiteObjects.listReplacedTables(migration).isEmpty()
-        || !new DropArchive(schema).findDrops(migration).isEmpty();
+        || new DropArchive(schema).mayNeedArchive(migration);
   }
 
   private boolean tryEach(List<Migration> migrations) {

@@ -106,6 +106,16 @@ public final class DatabaseFiles {
     }
   }
 
+  /** Makes the entries of {@code directory} durable. */
+  public static void syncDirectory(Path directory) throws IOException {
+    // Windows cannot open a directory; NTFS journals the rename.
+    if (directory.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      try (FileChannel channel = FileChannel.open(directory)) {
+        channel.force(true);
+      }
+    }
+  }
+
   public static void deleteDatabase(Path file) {
     listDatabaseFiles(file).forEach(DatabaseFiles::deleteFile);
   }

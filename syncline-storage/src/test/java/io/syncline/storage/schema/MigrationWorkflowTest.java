@@ -115,6 +115,54 @@ class MigrationWorkflowTest extends TwoSiteTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE local_pay",
+        "ALTER TABLE local_pay DROP cents",
+        "ALTER TABLE local_pay RENAME TO local_old; DROP TABLE local_old",
+        "DELETE FROM local_pay WHERE cents > 1",
+        "REPLACE INTO local_pay VALUES (1, 0)",
+        "PRAGMA foreign_keys = ON; DELETE FROM local_person",
+        "CREATE TRIGGER local_clear AFTER INSERT ON local_person BEGIN DELETE FROM local_pay; END; INSERT INTO local_person VALUES (2)"
+      })
+  void describesAndArchivesRemovalsFromLocalTable(String sql) {
+    headquarters.publishSql(
+        JOB
+            + "CREATE TABLE local_person(id INTEGER PRIMARY KEY);"
+            + "CREATE TABLE local_pay(id INTEGER PRIMARY KEY REFERENCES local_person ON DELETE CASCADE, cents)");
+    headquarters.executeSql(
+        "INSERT INTO local_person VALUES (1); INSERT INTO local_pay VALUES (1, 500)");
+    assertThat(
+            headquarters.workflow.findArchive(
+                headquarters.publishSql("INSERT INTO local_person VALUES (3)")))
+        .isEmpty();
+    MigrationPlan plan = headquarters.planSql("drop", sql);
+
+    try (MigrationDryRun dryRun = headquarters.workflow.runOnCopy(List.of(plan), directory)) {
+      assertThat(dryRun.getResults().get(0).describePlan())
+          .anyMatch(line -> line.endsWith("1 rows of table local_pay"));
+    }
+    Path file = headquarters.workflow.findArchive(headquarters.publishPlan(plan)).orElseThrow();
+    try (Database archive = Database.openReadOnly(file)) {
+      assertThat(TestSite.queryRows(archive, "SELECT * FROM local_pay")).containsExactly("1,500");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM job WHERE id = 'j1'; INSERT", "REPLACE"})
+  void archivesRowWhoseKeyIsInsertedAgain(String sqlPrefix) {
+    headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old'), ('j2', 'kept')");
+    Migration migration =
+        headquarters.publishSql(sqlPrefix + " INTO job VALUES ('j1', 'new'), ('j3', 'added')");
+
+    try (Database archive =
+        Database.openReadOnly(headquarters.workflow.findArchive(migration).orElseThrow())) {
+      assertThat(TestSite.queryRows(archive, "SELECT id, fax FROM job"))
+          .containsExactly("'j1','old'");
+    }
+  }
+
   @Test
   void archivesValuesThatArriveBetweenPreparingAndApplying() {
     headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'old')");

@@ -1,16 +1,19 @@
 package io.syncline.sync.files;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -25,10 +28,17 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** File operations that survive a power loss and behave alike on POSIX systems and Windows. */
 public final class DurableFiles {
+  /** The number is the id of the process that writes the file. */
+  private static final Pattern TEMPORARY_NAME =
+      Pattern.compile("\\.syncline-([0-9]{1,18})-[0-9]+\\.tmp");
+
   private DurableFiles() {}
 
   /** Produces a file's content. */
@@ -44,7 +54,9 @@ public final class DurableFiles {
       }
       Path temporaryFile = createPrivateFile(getParentDirectory(file));
       try {
-        try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+        try (FileChannel channel = FileChannel.open(temporaryFile, WRITE);
+            OutputStream output = Channels.newOutputStream(channel)) {
+          tryLockChannel(channel);
           writer.writeContent(output);
         }
         publishFile(temporaryFile, file);
@@ -53,6 +65,40 @@ public final class DurableFiles {
       }
     } catch (IOException e) {
       throw FileFailures.describeFailure("write", file, e);
+    }
+  }
+
+  /**
+   * Deletes the temporary files that killed calls of {@link #writePrivateFile} left beside {@code
+   * file}. The file lock identifies a writer on another machine or in another container.
+   */
+  public static void deleteAbandonedFiles(Path file) {
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(getParentDirectory(file))) {
+      for (Path entry : entries) {
+        Matcher name = TEMPORARY_NAME.matcher(entry.getFileName().toString());
+        if (name.matches()
+            && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()
+            && Files.isRegularFile(entry, LinkOption.NOFOLLOW_LINKS)
+            && Files.isWritable(entry)) {
+          try (FileChannel channel = FileChannel.open(entry, WRITE)) {
+            if (tryLockChannel(channel)) {
+              Files.delete(entry);
+            }
+          }
+        }
+      }
+    } catch (IOException e) {
+      LoggerFactory.getLogger(DurableFiles.class)
+          .debug("cannot delete the temporary files beside {}", file, e);
+    }
+  }
+
+  /** Also returns false on a file system without locks. */
+  private static boolean tryLockChannel(FileChannel channel) {
+    try {
+      return channel.tryLock() != null;
+    } catch (IOException | OverlappingFileLockException e) {
+      return false;
     }
   }
 
@@ -117,11 +163,7 @@ public final class DurableFiles {
 
   /** Makes the entries of {@code directory} durable. */
   public static void syncDirectory(Path directory) throws IOException {
-    if (isPosix(directory)) { // Windows cannot open a directory; NTFS journals the rename.
-      try (FileChannel channel = FileChannel.open(directory, READ)) {
-        channel.force(true);
-      }
-    }
+    DatabaseFiles.syncDirectory(directory);
   }
 
   public static Path getParentDirectory(Path file) {
@@ -148,7 +190,8 @@ public final class DurableFiles {
 
   /** A temporary file has mode 0600 on POSIX; elsewhere its ACL is replaced while it is empty. */
   private static Path createPrivateFile(Path directory) throws IOException {
-    Path file = Files.createTempFile(directory, ".syncline-", ".tmp");
+    Path file =
+        Files.createTempFile(directory, ".syncline-" + ProcessHandle.current().pid() + "-", ".tmp");
     restrictAcl(file, Set.of());
     return file;
   }

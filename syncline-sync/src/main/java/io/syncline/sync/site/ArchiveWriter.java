@@ -29,6 +29,7 @@ final class ArchiveWriter {
   /** Writes {@code file} atomically and for its owner only, since it holds the whole database. */
   static void writeArchive(Path file, ArchiveKind kind, Content content) {
     DurableFiles.checkReplaceable(file, kind.getMagic());
+    DurableFiles.deleteAbandonedFiles(file);
     String header = kind.getMagic() + kind.getFormatVersion() + "\n";
     int threadCount =
         Math.min(MAX_COMPRESSION_THREAD_COUNT, Runtime.getRuntime().availableProcessors());

@@ -1,7 +1,10 @@
 package io.syncline.sync.site;
 
+import io.syncline.core.SynclineException;
+import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -22,6 +25,12 @@ final class DropArchiveEntries {
   static void addEntries(ArchiveWriter writer, Path directory, Path scratchDirectory)
       throws IOException {
     for (Path file : listFiles(directory)) {
+      if (isCorrupt(file)) {
+        throw new SynclineException(
+            Text.format(
+                "no backup was written, because %s is corrupt; 'syncline restore' replaces it from a backup that has it. Without one, move it out of %s",
+                file, directory));
+      }
       Path copy = scratchDirectory.resolve(file.getFileName());
       try (Database database = Database.createWithRollbackJournal(file)) {
         DatabaseFiles.copyPages(database, copy);
@@ -38,17 +47,33 @@ final class DropArchiveEntries {
     }
   }
 
-  /** Keeps a file that {@code targetDirectory} already has, which is at least as recent. */
+  /** Keeps an intact file that {@code targetDirectory} already has, which is at least as recent. */
   static void moveMissingFiles(Path sourceDirectory, Path targetDirectory) {
     try {
       for (Path file : listFiles(sourceDirectory)) {
         Path target = Files.createDirectories(targetDirectory).resolve(file.getFileName());
+        if (Files.exists(target) && isCorrupt(target)) {
+          DatabaseFiles.moveDatabase(
+              target, Files.createTempDirectory(targetDirectory, "corrupt-"));
+        }
         if (!Files.exists(target)) {
           DurableFiles.publishFile(file, target);
+          DurableFiles.syncDirectory(DurableFiles.getParentDirectory(targetDirectory));
         }
       }
     } catch (IOException e) {
       throw FileFailures.describeFailure("restore into", targetDirectory, e);
+    }
+  }
+
+  private static boolean isCorrupt(Path file) {
+    try (Database database = Database.createWithRollbackJournal(file)) {
+      return database.queryLong("SELECT quick_check != 'ok' FROM pragma_quick_check") != 0;
+    } catch (StorageException e) {
+      if (!e.isCorrupt()) {
+        throw e;
+      }
+      return true;
     }
   }
 

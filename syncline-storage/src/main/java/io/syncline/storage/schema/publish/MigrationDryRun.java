@@ -19,6 +19,7 @@ import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.schema.DropArchive;
 import io.syncline.storage.schema.DroppedData;
+import io.syncline.storage.schema.LocalRemovals;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.ResidualBlocks;
 import io.syncline.storage.schema.StagedEdits;
@@ -169,6 +170,9 @@ public final class MigrationDryRun implements AutoCloseable {
     List<String> amounts = new ArrayList<>();
     for (DroppedData drop : DroppedData.findAll(copy.getCatalog(), draft.getCatalog())) {
       drop.describeAmount(database).forEach(amount -> amounts.add("removes " + amount));
+      new DropArchive(site).createDirectory();
+    }
+    if (amounts.addAll(new LocalRemovals(draft).describeAmounts(copy))) {
       new DropArchive(site).createDirectory();
     }
     if (script != null) {
