@@ -47,15 +47,17 @@ final class ResidualFootprint {
 
   /** Adds a view, a trigger, or the data statement that stands for a foreign-key action. */
   void addIndirectStatement(SqlStatement statement) {
-    addAccesses(statement, !statement.getKind().isDefinition());
+    // ON UPDATE CASCADE changes what the values of its column mean. The other actions do not.
+    addAccesses(
+        statement, !statement.getKind().isDefinition() && statement.containsSequence("=", "NULL"));
   }
 
-  private void addAccesses(SqlStatement statement, boolean isForeignKeyAction) {
+  private void addAccesses(SqlStatement statement, boolean keepsColumnIds) {
     addReads(statement.getTokens());
     for (String name : statement.findWrittenTables()) {
       TableLineage table = draft.findLineage(name);
       if (table != null) {
-        addWrites(statement, table, isForeignKeyAction);
+        addWrites(statement, table, keepsColumnIds);
       }
     }
   }
@@ -101,13 +103,13 @@ final class ResidualFootprint {
     }
   }
 
-  private void addWrites(SqlStatement statement, TableLineage table, boolean isForeignKeyAction) {
+  private void addWrites(SqlStatement statement, TableLineage table, boolean keepsColumnIds) {
     boolean canInsert = statement.containsSequence("INTO");
     boolean canDelete = StatementReach.canDelete(statement, draft);
     table.markWritten();
     Set<String> assignedNames = StatementReach.findAssignedColumns(statement, draft);
     addColumns(table, assignedNames);
-    assignedNames.forEach(name -> table.markResidual(name, !isForeignKeyAction));
+    assignedNames.forEach(name -> table.markResidual(name, !keepsColumnIds));
     // An assigned key can be the former key of another row, whose late edits then reach this one.
     if (assignedNames.stream().anyMatch(name -> isKeyColumn(table, name))
         || resolvesConflicts(statement, table)) {

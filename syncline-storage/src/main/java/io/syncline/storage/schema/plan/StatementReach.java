@@ -142,7 +142,8 @@ final class StatementReach {
       addStatement(
           isDelete && action.equals("CASCADE")
               ? Text.format("DELETE FROM %s WHERE %s", table, column)
-              : Text.format("UPDATE %s SET %s = NULL", table, column));
+              : Text.format(
+                  "UPDATE %s SET %s = %s", table, column, action.equals("CASCADE") ? "?" : "NULL"));
     }
   }
 
