@@ -71,7 +71,10 @@ public final class Syncline implements AutoCloseable {
     getOpenSite().getSync().stopNode();
   }
 
-  /** Runs one round, with or without {@link #startSync}. It covers every earlier commit. */
+  /**
+   * Runs one round, with or without {@link #startSync}. It covers every earlier commit. It fails if
+   * received edits cannot apply, so its result has no {@code pullProblem}.
+   */
   public CompletableFuture<SyncResult> syncOnce() {
     return getOpenSite().getSync().syncOnce();
   }

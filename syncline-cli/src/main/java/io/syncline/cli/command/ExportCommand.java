@@ -36,7 +36,8 @@ final class ExportCommand extends BaseCommand {
 
   @Option(
       names = "--unreplicated",
-      description = "Add the edits that only one depot has confirmed.")
+      description =
+          "Add the edits that too few depots hold: fewer than three, or than all of a smaller fleet.")
   boolean includesUnreplicated;
 
   @Mixin ReportOption reportOption;

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     description = {
-      "Undo schema changes made outside a migration, and keep every edit.",
+      "Undo schema changes made outside a migration, and record the writes that capture missed.",
       "A table that lost its capture triggers is compared with a reference to find the writes that were missed. With --reference, every table is. Exits with 1 if a problem remains."
     },
     footer = {
