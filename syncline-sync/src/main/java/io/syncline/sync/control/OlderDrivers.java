@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.regex.Pattern;
 
 /**
  * Finds the JDBC driver of an earlier release that does not sync. It opens only {@code data.db}, so
@@ -28,20 +27,28 @@ final class OlderDrivers {
     }
   }
 
+  /** A read of {@code /proc/locks} would skip entries while other processes change their locks. */
   private static boolean hasOtherDriver(Path databaseFile) {
-    Path locksFile = Path.of("/proc/locks");
+    return ProcessHandle.allProcesses()
+        .mapToLong(ProcessHandle::pid)
+        .anyMatch(
+            processId ->
+                processId != ProcessHandle.current().pid()
+                    && hasClockThread(processId)
+                    && hasOpenFile(processId, databaseFile));
+  }
+
+  private static boolean hasOpenFile(long processId, Path file) {
+    File[] descriptors = new File("/proc/" + processId + "/fd").listFiles();
+    return descriptors != null
+        && Arrays.stream(descriptors).anyMatch(descriptor -> refersToFile(descriptor, file));
+  }
+
+  private static boolean refersToFile(File descriptor, Path file) {
     try {
-      return Files.exists(locksFile)
-          && Pattern.compile(
-                  " (\\d+) \\w+:\\w+:" + Files.getAttribute(databaseFile, "unix:ino") + " ")
-              .matcher(Files.readString(locksFile))
-              .results()
-              .mapToLong(lock -> Long.parseLong(lock.group(1)))
-              .anyMatch(
-                  processId ->
-                      processId != ProcessHandle.current().pid() && hasClockThread(processId));
+      return Files.isSameFile(descriptor.toPath(), file);
     } catch (IOException e) {
-      return false; // A missing data.db has no user.
+      return false; // The descriptor was closed, or the file is missing.
     }
   }
 
