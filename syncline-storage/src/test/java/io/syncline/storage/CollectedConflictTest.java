@@ -12,6 +12,8 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
+import io.syncline.storage.conflict.Completeness;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.row.Horizon;
 import java.nio.file.Path;
@@ -168,6 +170,145 @@ class CollectedConflictTest {
         .containsExactly("'billed'", "'KEPT'");
     assertThat(queryRows(ana, "SELECT lost_value, kind FROM syncline_conflicts"))
         .containsExactly("'done','undetermined'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {UPDATE_SQL, DELETE_SQL})
+  void listsWriteWhoseUnawareSuccessorArrivesAfterACollectedOverwrite(String sql) {
+    Replica carl = fleet.joinFrom(ben);
+    Batch unaware = fleet.commitBatch(carl, "UPDATE job SET state = 'open' WHERE id = 1");
+    mergeBatches(ben, unaware);
+    deliverAndCollect();
+    mergeBatches(ana, fleet.commitBatch(ben, sql));
+    assertThat(queryRows(ana, "SELECT conflict_count FROM syncline_status")).containsExactly("0");
+
+    mergeBatches(ana, unaware);
+
+    assertThat(listLostStates()).containsExactly("'done','overwritten'");
+  }
+
+  @Test
+  void retractsConflictWhenAnEarlierCollectedOverwriteArrives() {
+    Replica carl = fleet.joinFrom(ben);
+    deliverAndCollect();
+    Batch informed = fleet.commitBatch(ben, UPDATE_SQL);
+    mergeBatches(ana, fleet.commitBatch(carl, DELETE_SQL));
+    assertThat(listLostStates()).containsExactly("'done','deleted'");
+
+    mergeBatches(ana, informed);
+
+    assertThat(listLostStates()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsCollectedOverwriteInASnapshotAsUndetermined(boolean isRebuild) {
+    Replica depot = fleet.joinFrom(ben);
+    mergeBatches(depot, deliverAndCollect(), fleet.commitBatch(ben, UPDATE_SQL));
+    Path snapshotFile = directory.resolve("snapshot.db");
+    depot.writeSnapshot(snapshotFile);
+
+    if (isRebuild) {
+      ana.rebuildFromSnapshot(snapshotFile, () -> {});
+    } else {
+      ana.mergeSnapshot(snapshotFile);
+    }
+
+    assertThat(listLostStates()).containsExactly("'done','undetermined'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void usesCompletenessTimeOfTheEditInsteadOfTheSeal(int advanceCount) {
+    recordCompleteness();
+    sealBatch(ana);
+    recordContactAfter(1);
+    collectClocksAfter(ben, 20);
+    fleet.executeSql(ben, UPDATE_SQL);
+    for (int index = 0; index < advanceCount; index++) {
+      fleet.advanceClock(DAY_MILLIS);
+      recordCompleteness();
+    }
+
+    mergeBatches(ana, sealBatch(ben));
+
+    assertThat(listLostStates()).containsExactly("'done','undetermined'");
+  }
+
+  @Test
+  void listsNoWriteThatPrecedesALaggingCompletenessTime() {
+    deliverAndCollect();
+    recordCompleteness();
+    collectClocksAfter(ben, 15);
+
+    mergeBatches(ana, fleet.commitBatch(ben, UPDATE_SQL));
+
+    assertThat(listKinds()).isEmpty();
+  }
+
+  @Test
+  void listsDeleteThatLosesAfterAYear() {
+    fleet.commitBatch(ana, DELETE_SQL);
+    collectClocksAfter(ana, 365);
+
+    mergeBatches(ana, fleet.commitBatch(ben, REPLACE_SQL));
+
+    assertThat(listKinds()).containsExactly("'overwritten'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsWriteWhoseClockSnapshotsRemoved(boolean isDelete) {
+    fleet.executeSql(ana, DELETE_SQL + " AND " + isDelete);
+    loadCollectedSnapshotTwice();
+
+    mergeBatches(ana, fleet.commitBatch(ben, isDelete ? REPLACE_SQL : UPDATE_SQL));
+
+    assertThat(queryRows(ana, "SELECT lost_value, kind FROM syncline_conflicts"))
+        .containsExactly(isDelete ? "NULL,'overwritten'" : "'done','overwritten'");
+  }
+
+  @Test
+  void listsNoOwnOverwriteOfAWriteWhoseClockSnapshotsRemoved() {
+    loadCollectedSnapshotTwice();
+
+    fleet.commitBatch(ana, UPDATE_SQL);
+
+    assertThat(queryRows(ana, "SELECT kind FROM _syncline_conflict")).isEmpty();
+  }
+
+  private void loadCollectedSnapshotTwice() {
+    Replica depot = fleet.joinFrom(ben);
+    mergeBatches(depot, sealBatch(ana));
+    collectClocksAfter(depot, 11);
+    Path snapshotFile = directory.resolve("snapshot.db");
+    depot.writeSnapshot(snapshotFile);
+    for (int index = 0; index < 2; index++) {
+      ana.rebuildFromSnapshot(snapshotFile, () -> {});
+      new Conflicts(ana.getDatabase()).purgeConflicts(fleet.getEpochMillis() + 1);
+      assertThat(listKinds()).isEmpty();
+    }
+  }
+
+  private Batch deliverAndCollect() {
+    Batch batch = sealBatch(ana);
+    ana.getSealedBatches().recordReceipt(1, batch.header().sequence(), 1, 1);
+    recordContactAfter(0);
+    mergeBatches(ben, batch);
+    collectClocksAfter(ben, 14);
+    assertClockIsCollected(ben);
+    return batch;
+  }
+
+  private void recordCompleteness() {
+    new Completeness(ben.getDatabase())
+        .advanceTime(fleet.getEpochMillis(), HISTORY_MILLIS, ben.getOutbox());
+    new DeliveryTimes(ben.getDatabase()).recordContact(fleet.getEpochMillis(), HISTORY_MILLIS);
+  }
+
+  private List<String> listLostStates() {
+    return queryRows(
+        ana, "SELECT lost_value, kind FROM syncline_conflicts WHERE column_name = 'state'");
   }
 
   private void recordContactAfter(int dayCount) {

@@ -89,6 +89,27 @@ class ConflictTest {
     assertThat(listConflicts(ana)).containsExactly("1,NULL,NULL,'overwritten',3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void classifiesDeleteByTheEarliestInsertInAnyOrder(boolean isInformed, boolean isReversed) {
+    Batch deletion = fleet.commitBatch(ana, "DELETE FROM topic");
+    if (isInformed) {
+      mergeBatches(ben, deletion);
+    }
+    Batch first = fleet.commitBatch(ben, "REPLACE INTO topic VALUES (1, 5)");
+    mergeBatches(office, first);
+    Batch second = fleet.commitBatch(office, "REPLACE INTO topic VALUES (1, 6)");
+    if (isReversed) {
+      mergeBatches(ana, second);
+      assertThat(listConflicts(ana)).containsExactly("1,NULL,NULL,'undetermined',1");
+    }
+
+    mergeBatches(ana, first, second);
+
+    assertThat(listConflicts(ana))
+        .isEqualTo(isInformed ? List.of() : List.of("1,NULL,NULL,'overwritten',3"));
+  }
+
   @Test
   void listsTwoRowsThatGotOneKey() {
     String sql = "INSERT INTO job SELECT max(id) + 1, 'new', 'invoice' FROM job";

@@ -1,6 +1,7 @@
 package io.syncline.core.row;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 
 /**
  * The special values of a {@code replacedTime}, which is otherwise the timestamp of the value that
@@ -19,6 +20,11 @@ public final class ReplacedTime {
   /** With the clock 0, a site id from this one on is {@code (ageIndex + 2) << 1 | isMissingRow}. */
   private static final int MIN_HORIZON_CODE = 4;
 
+  /**
+   * A code with a completeness time also has {@code ageIndex + 1} of that time times this factor.
+   */
+  private static final int COMPLETENESS_FACTOR = 512;
+
   private static final int AGE_INDEXES_PER_DOUBLING = 4;
   private static final long AGE_UNIT_MILLIS = Duration.ofMinutes(20).toMillis();
 
@@ -31,11 +37,28 @@ public final class ReplacedTime {
    */
   public static Timestamp addHorizon(
       Timestamp replacedTime, Timestamp editTime, long horizonMillis) {
-    double ratio =
-        Math.max(0, editTime.getEpochMillis() - horizonMillis) / (double) AGE_UNIT_MILLIS;
-    int ageIndex = (int) (AGE_INDEXES_PER_DOUBLING * StrictMath.log1p(ratio) / StrictMath.log(2));
+    int ageIndex = toAgeIndex(editTime, horizonMillis);
     return new Timestamp(
         0, MIN_HORIZON_CODE + 2 * ageIndex + (replacedTime.equals(NO_ROW) ? 1 : 0));
+  }
+
+  /**
+   * Adds to a {@code replacedTime} with a horizon that the author can have lacked writes that
+   * depots accepted after {@code completeMillis}.
+   */
+  public static Timestamp addCompleteness(
+      Timestamp replacedTime, Timestamp editTime, long completeMillis) {
+    return new Timestamp(
+        0,
+        replacedTime.siteId() + COMPLETENESS_FACTOR * (toAgeIndex(editTime, completeMillis) + 1));
+  }
+
+  /** Returns a lower bound of the time given to {@link #addCompleteness}, if there was one. */
+  public static OptionalLong findCompleteMillis(Timestamp replacedTime, Timestamp editTime) {
+    int ageIndex = replacedTime.siteId() / COMPLETENESS_FACTOR;
+    return ageIndex == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(editTime.getEpochMillis() - toAgeMillis(ageIndex));
   }
 
   public static boolean hasHorizon(Timestamp replacedTime) {
@@ -50,15 +73,23 @@ public final class ReplacedTime {
   }
 
   public static long getMinHorizonMillis(Timestamp replacedTime, Timestamp editTime) {
-    return editTime.getEpochMillis() - toAgeMillis(replacedTime.siteId() + 2);
+    return editTime.getEpochMillis() - toAgeMillis(getHorizonAgeIndex(replacedTime) + 1);
   }
 
   public static long getMaxHorizonMillis(Timestamp replacedTime, Timestamp editTime) {
-    return editTime.getEpochMillis() - toAgeMillis(replacedTime.siteId());
+    return editTime.getEpochMillis() - toAgeMillis(getHorizonAgeIndex(replacedTime));
   }
 
-  private static long toAgeMillis(int code) {
-    int ageIndex = (code - MIN_HORIZON_CODE) / 2;
+  private static int getHorizonAgeIndex(Timestamp replacedTime) {
+    return (replacedTime.siteId() % COMPLETENESS_FACTOR - MIN_HORIZON_CODE) / 2;
+  }
+
+  private static int toAgeIndex(Timestamp editTime, long epochMillis) {
+    double ratio = Math.max(0, editTime.getEpochMillis() - epochMillis) / (double) AGE_UNIT_MILLIS;
+    return (int) (AGE_INDEXES_PER_DOUBLING * StrictMath.log1p(ratio) / StrictMath.log(2));
+  }
+
+  private static long toAgeMillis(int ageIndex) {
     return (long)
         (AGE_UNIT_MILLIS * (StrictMath.pow(2, ageIndex / (double) AGE_INDEXES_PER_DOUBLING) - 1));
   }

@@ -16,16 +16,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Indexes the merged updates that no table shows because their row's INSERT is not applied. Their
  * values are in the row's clock. While the site holds batches, one of which may have that INSERT,
- * the quarantine lists them with the reason {@value #REASON}.
+ * the quarantine lists them with the reason {@value #REASON}. It always lists the site's own
+ * updates of a row that has vanished without a DELETE.
  */
 public final class PendingUpdates {
   static final String REASON = "missing_row";
 
   private static final String TABLE = "_syncline_pending_update";
 
+  private static final String IS_LISTED_SQL =
+      "(EXISTS (SELECT 1 FROM _syncline_held) OR EXISTS (SELECT 1 FROM _syncline_conflict AS own"
+          + " WHERE (own.table_id, own.row_key, own.clock) = (_syncline_pending_update.table_id,"
+          + " _syncline_pending_update.row_key, _syncline_pending_update.clock) AND own.winner_clock IS NULL))";
+
   /** The FROM and WHERE clauses of the listed updates. */
-  static final String LISTED_SQL =
-      " FROM " + TABLE + " WHERE EXISTS (SELECT 1 FROM _syncline_held) ";
+  static final String LISTED_SQL = " FROM " + TABLE + " WHERE " + IS_LISTED_SQL + " ";
 
   private final InternalRowWriter writer;
   private final boolean hasHeldBatches;
@@ -85,9 +90,7 @@ public final class PendingUpdates {
   /** Removes the unlisted entries of updates made before {@code beforeMillis}. */
   static void purgeEntries(Database database, long beforeMillis) {
     database.execute(
-        "DELETE FROM "
-            + TABLE
-            + " WHERE clock >> ? < ? AND NOT EXISTS (SELECT 1 FROM _syncline_held)",
+        "DELETE FROM " + TABLE + " WHERE clock >> ? < ? AND NOT " + IS_LISTED_SQL,
         Timestamp.COUNTER_BITS,
         beforeMillis);
   }

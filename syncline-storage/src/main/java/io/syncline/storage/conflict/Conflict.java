@@ -31,6 +31,11 @@ public record Conflict(
     /** Two sites deleted the row and inserted others for it, and the table has both sets. */
     DUPLICATE_ROWS,
     /** It was replaced, and this site lacks the write that shows whether its author had seen it. */
-    UNDETERMINED
+    UNDETERMINED,
+    /**
+     * No conflict so far, and never listed. The row clock no longer has the write, although an edit
+     * that arrives later can still make it one.
+     */
+    TRACKED
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.storage.conflict;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ public final class ConflictDetector {
   private final SeenRows seenRows;
 
   private final DeliveryTimes deliveries;
+  private final RestoredEdits restoredEdits;
 
   /** The least key with a listed conflict that has not been passed; null if there is none. */
   private @Nullable RowKey nextListedKey = RowKey.MINIMUM;
@@ -48,9 +51,33 @@ public final class ConflictDetector {
    * The site whose writes are examined, and the source of detection times.
    *
    * @param lastEditSequences gives the outbox sequence of a row's last unsealed edit
+   * @param isSnapshot whether the changes are row clocks, which omit the writes that were replaced
    */
   public record Context(
-      int siteId, Clock clock, ToLongBiFunction<Table, RowKey> lastEditSequences) {}
+      int siteId,
+      Clock clock,
+      ToLongBiFunction<Table, RowKey> lastEditSequences,
+      boolean isSnapshot) {
+    /** Creates the context for merging batches. */
+    public Context(int siteId, Clock clock, ToLongBiFunction<Table, RowKey> lastEditSequences) {
+      this(siteId, clock, lastEditSequences, false);
+    }
+
+    public Context toSnapshotContext() {
+      return new Context(siteId, clock, lastEditSequences, true);
+    }
+
+    /** The writes of migrations belong to headquarters. */
+    boolean isOwnWrite(Timestamp time) {
+      return time.siteId() == siteId
+          || (siteId == Migration.AUTHOR_SITE_ID && time.siteId() == Migration.RESIDUAL_SITE_ID);
+    }
+
+    boolean hasOwnWrite(RowState row) {
+      return row.hasAuthor(siteId)
+          || (siteId == Migration.AUTHOR_SITE_ID && row.hasAuthor(Migration.RESIDUAL_SITE_ID));
+    }
+  }
 
   /** Only reads from {@code database}. */
   public ConflictDetector(
@@ -66,6 +93,7 @@ public final class ConflictDetector {
     conflicts = new Conflicts(database);
     seenRows = new SeenRows(database);
     deliveries = new DeliveryTimes(database);
+    restoredEdits = new RestoredEdits(database);
   }
 
   /**
@@ -87,7 +115,7 @@ public final class ConflictDetector {
    * unsealedEdits} have replaced since.
    */
   public void cancelConflicts(RowState clock, RowState unsealedEdits) {
-    List<SiteWrite> writes = conflicts.listWrites(table, clock.key(), context.siteId);
+    List<SiteWrite> writes = listStoredWrites(clock.key(), clock, List.of());
     RowState shown = SeenRows.joinTimestamps(clock, unsealedEdits);
     addSiteWrites(clock, writes, cell -> !isShown(cell, shown));
     writes.stream()
@@ -140,9 +168,37 @@ public final class ConflictDetector {
     SeenRows.putVersions(writer, table, key, listSeenVersions(key, clock));
   }
 
+  /** Returns {@code clock} with the site's writes whose clocks an earlier snapshot has removed. */
+  RowState addCollectedWrites(RowKey key, @Nullable RowState clock) {
+    RowState row = clock != null ? clock : RowState.ofInsert(key, Timestamp.ZERO, List.of());
+    for (SiteWrite write : conflicts.listWrites(table, key, context.siteId)) {
+      Cell cell = write.cell();
+      if (write.isCollected()) {
+        row =
+            SeenRows.joinTimestamps(
+                row,
+                switch (cell.columnId()) {
+                  case SiteWrite.DELETE_COLUMN_ID -> RowState.ofDelete(key, cell.timestamp());
+                  case SiteWrite.INSERT_COLUMN_ID ->
+                      RowState.ofInsert(key, cell.timestamp(), List.of());
+                  default -> RowState.ofUpdate(key, List.of(cell));
+                });
+      }
+    }
+    return row.withCells(
+        row.cells().stream()
+            .map(
+                cell ->
+                    clock != null && SeenRows.hasTimestamp(clock, cell)
+                        ? Objects.requireNonNull(clock.findCell(cell.columnId()))
+                        : cell.withValue(null))
+            .toList());
+  }
+
   /**
-   * Lists this site's writes before a snapshot's {@code horizonClock} whose values the snapshot
-   * lacks, although it has no clock of a later write.
+   * Examines this site's writes before a snapshot's {@code horizonClock}, if the snapshot has no
+   * clock of a later write. It lists those whose values the snapshot lacks, and tracks those that
+   * lose only their clock.
    *
    * @param snapshotRow has its values if it is visible
    */
@@ -156,19 +212,33 @@ public final class ConflictDetector {
         clock,
         writes,
         cell ->
-            cell.columnId() > SiteWrite.INSERT_COLUMN_ID
-                && cell.timestamp().clock() < horizonClock
-                && table.getLineage().isContinued(cell.columnId())
+            cell.timestamp().clock() < horizonClock
+                && (cell.columnId() > SiteWrite.INSERT_COLUMN_ID
+                    ? table.getLineage().isContinued(cell.columnId())
+                    : !clock.isVisible() || clock.cells().isEmpty())
                 && isShown(cell, shown));
     for (SiteWrite write : writes) {
-      if (!hasValueOfWrite(snapshotRow, write.cell())) {
+      Cell cell = write.cell();
+      if (!hasValueOfWrite(snapshotRow, cell)) {
         storeLoss(clock, write, new Loss(Conflict.Kind.UNDETERMINED, null));
+      } else if (!isShown(cell, snapshotRow)) {
+        // The greatest detection time exempts the entry from purging.
+        conflicts.putConflict(
+            writer,
+            table,
+            readKeyValues(clock),
+            cell.withValue(Value.NULL),
+            Loss.COLLECTED,
+            Long.MAX_VALUE);
       }
     }
   }
 
   /** Once a hidden column is collected, only the live column that replaces it shows its write. */
   private boolean hasValueOfWrite(RowState snapshotRow, Cell write) {
+    if (write.columnId() <= SiteWrite.INSERT_COLUMN_ID) {
+      return snapshotRow.isVisible() == (write.columnId() == SiteWrite.INSERT_COLUMN_ID);
+    }
     RowKey key = snapshotRow.key();
     for (Column column : table.getLineage().getDerivedColumns()) {
       Cell successor = snapshotRow.findCell(column.id());
@@ -196,15 +266,14 @@ public final class ConflictDetector {
       boolean isSeal) {
     RowKey key = merged.key();
     boolean isListed = hasListedConflict(key);
-    boolean hasSiteWrite = clock != null && clock.hasAuthor(context.siteId);
+    boolean hasSiteWrite = clock != null && context.hasOwnWrite(clock);
     for (int index = 0; index < changes.size() && !hasSiteWrite; index++) {
-      hasSiteWrite = changes.get(index).hasAuthor(context.siteId);
+      hasSiteWrite = context.hasOwnWrite(changes.get(index));
     }
     if (!isListed && !hasSiteWrite) {
       return;
     }
-    List<SiteWrite> writes =
-        isListed ? conflicts.listWrites(table, key, context.siteId) : new ArrayList<>();
+    List<SiteWrite> writes = isListed ? listStoredWrites(key, clock, changes) : new ArrayList<>();
     if (clock != null) {
 
       RowState shown =
@@ -220,7 +289,9 @@ public final class ConflictDetector {
               (clock == null || !SeenRows.hasTimestamp(clock, cell))
                   && !ConflictRules.isSuperseded(table, cell, change));
     }
-    ConflictRules rules = new ConflictRules(table, clock, changes, merged, deliveries);
+    ConflictRules rules =
+        new ConflictRules(
+            table, clock, changes, merged, deliveries, restoredEdits, context.isSnapshot);
     for (int index = 0; index < writes.size(); index++) {
       Cell tiedCell =
           rules.findTieLoser(writes.get(index), cell -> findValue(key, cell.columnId(), cell));
@@ -228,8 +299,11 @@ public final class ConflictDetector {
         storeLoss(merged, new SiteWrite(tiedCell, null), ConflictRules.classifyTie(tiedCell));
         continue;
       }
-      Loss loss = rules.classifyWrite(writes.get(index));
-      if (index >= knownCount && loss != null && loss.kind() == Conflict.Kind.UNDETERMINED) {
+      Loss loss = rules.classifyWrite(writes.get(index), unsealedEdits);
+      if (index >= knownCount
+          && loss != null
+          && loss.kind() == Conflict.Kind.UNDETERMINED
+          && loss.winnerTime() != null) {
         // No site has seen an edit before its seal. A received one may be an old duplicate.
         boolean isDeleted = Objects.equals(loss.winnerTime(), merged.deleteTime());
         Conflict.Kind kind = isDeleted ? Conflict.Kind.DELETED : Conflict.Kind.OVERWRITTEN;
@@ -237,6 +311,38 @@ public final class ConflictDetector {
       }
       storeLoss(merged, writes.get(index), loss);
     }
+  }
+
+  /** The list stores no author, so a write is a migration's if a row state names it as one. */
+  private List<SiteWrite> listStoredWrites(
+      RowKey key, @Nullable RowState clock, List<RowState> changes) {
+    List<SiteWrite> writes = conflicts.listWrites(table, key, context.siteId);
+    if (context.siteId == Migration.AUTHOR_SITE_ID) {
+      Set<Timestamp> times = new HashSet<>();
+      Stream.concat(Stream.ofNullable(clock), changes.stream())
+          .forEach(row -> addTimestamps(row, times));
+      writes.replaceAll(
+          write -> {
+            Timestamp time =
+                new Timestamp(write.cell().timestamp().clock(), Migration.RESIDUAL_SITE_ID);
+            return times.contains(time) && !times.contains(write.cell().timestamp())
+                ? new SiteWrite(new Cell(write.cell().columnId(), time, null), write.loss())
+                : write;
+          });
+    }
+    return writes;
+  }
+
+  private static void addTimestamps(RowState row, Set<Timestamp> times) {
+    Stream.of(
+            row.insertTime(),
+            row.deleteTime(),
+            row.insertReplacedTime(),
+            row.deletedRow().rowTime())
+        .filter(Objects::nonNull)
+        .forEach(times::add);
+    row.deletedRow().columnTimes().forEach(column -> times.add(column.time()));
+    row.cells().forEach(cell -> Collections.addAll(times, cell.timestamp(), cell.replacedTime()));
   }
 
   private boolean hasListedConflict(RowKey key) {
@@ -247,7 +353,7 @@ public final class ConflictDetector {
   }
 
   private void addSiteWrites(RowState row, List<SiteWrite> writes, Predicate<Cell> filter) {
-    if (!row.hasAuthor(context.siteId)) {
+    if (!context.hasOwnWrite(row)) {
       return;
     }
     List<Cell> cells = new ArrayList<>(row.cells());
@@ -268,7 +374,7 @@ public final class ConflictDetector {
         write ->
             knownWrites.add(new Cell(write.cell().columnId(), write.cell().timestamp(), null)));
     for (Cell cell : cells) {
-      if (cell.timestamp().siteId() == context.siteId
+      if (context.isOwnWrite(cell.timestamp())
           && filter.test(cell)
           && (knownWrites.isEmpty()
               || !knownWrites.contains(new Cell(cell.columnId(), cell.timestamp(), null)))) {
@@ -298,7 +404,7 @@ public final class ConflictDetector {
       Conflicts.deleteConflict(writer, table, key, cell);
     } else if (loss != null && !loss.equals(write.loss())) {
       Value value =
-          write.loss() != null
+          write.loss() != null && !write.isCollected()
               ? conflicts.readValue(table, key, cell)
               : findValue(key, cell.columnId(), cell);
       // A conflict dated by a slow clock would be purged as soon as the clock is corrected.
@@ -339,6 +445,8 @@ public final class ConflictDetector {
   private Value findValue(RowKey key, int columnId, @Nullable Cell cell) {
     if (cell != null && cell.value() != null) {
       return cell.value();
+    } else if (columnId <= SiteWrite.INSERT_COLUMN_ID) {
+      return Value.NULL;
     }
     if (!key.equals(storedKey)) {
       storedKey = key;

@@ -14,9 +14,9 @@ import io.syncline.storage.conflict.Conflict.Kind;
 import io.syncline.storage.conflict.DeliveryTimes.Reception;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +33,8 @@ final class ConflictRules {
 
   private final RowState merged;
   private final DeliveryTimes deliveries;
+  private final RestoredEdits restoredEdits;
+  private final boolean isSnapshot;
 
   /**
    * Creates the rules for one merge of a row.
@@ -40,13 +42,18 @@ final class ConflictRules {
    * @param clock the row's clock before the merge
    * @param changes each batch's change to the row
    * @param merged the join of both
+   * @param isSnapshot whether the changes are row clocks, which omit the writes that were replaced
    */
   ConflictRules(
       Table table,
       @Nullable RowState clock,
       List<RowState> changes,
       RowState merged,
-      DeliveryTimes deliveries) {
+      DeliveryTimes deliveries,
+      RestoredEdits restoredEdits,
+      boolean isSnapshot) {
+    this.restoredEdits = restoredEdits;
+    this.isSnapshot = isSnapshot;
     this.deliveries = deliveries;
     this.table = table;
     this.clock = clock;
@@ -129,35 +136,78 @@ final class ConflictRules {
   }
 
   /** Returns the conflict to list for {@code write} after the merge, or null if it has none. */
-  @Nullable Loss classifyWrite(SiteWrite write) {
+  @Nullable Loss classifyWrite(SiteWrite write, @Nullable RowState unsealedEdits) {
     Cell cell = write.cell();
     Loss listed = write.loss();
     if (cell.columnId() == DELETE_COLUMN_ID) {
-      return listed != null ? listed : classifyDelete(cell.timestamp());
+      return classifyDelete(cell.timestamp(), listed);
     } else if (listed != null && cell.timestamp().equals(listed.winnerTime())) {
       return listed; // A write that names this timestamp replaced the winner of the tie.
     }
-    LaterWrite earliest = null;
-    for (LaterWrite later : listLaterWrites(cell)) {
-      if (later.replacedTime.equals(cell.timestamp())) {
-        return null;
-      } else if (earliest == null || earliest.time.isAfter(later.time)) {
-        earliest = later;
-      }
+    List<LaterWrite> laterWrites = listLaterWrites(cell, states);
+    if (listed != null
+        && (laterWrites.isEmpty() || write.isCollected())
+        && unsealedEdits != null
+        && !listLaterWrites(cell, List.of(unsealedEdits)).isEmpty()) {
+      return listed; // The table does not show the write. The seal classifies it.
+    } else if (laterWrites.stream().anyMatch(later -> isKnownToAuthor(write, later))) {
+      return null;
     }
-    if (earliest == null) {
-      return classifyLatestWrite(cell, listed);
+    Loss loss =
+        laterWrites.isEmpty()
+            ? classifyLatestWrite(cell, listed)
+            : classifyReplacedWrite(
+                cell, listed, Collections.min(laterWrites, Comparator.comparing(LaterWrite::time)));
+    if (loss == null || loss.equals(Loss.COLLECTED)) {
+      return loss;
     }
+    boolean isUndetermined =
+        loss.kind() == Kind.TRACKED
+            ? (isSnapshot && !loss.equals(listed)) || hasNewEarlierDelete(cell)
+            : laterWrites.stream().anyMatch(this::lacksReplacedTime);
+    return isUndetermined ? new Loss(Kind.UNDETERMINED, loss.winnerTime()) : loss;
+  }
+
+  /** Returns whether the table of the author of {@code later} certainly showed {@code write}. */
+  private boolean isKnownToAuthor(SiteWrite write, LaterWrite later) {
+    Timestamp time = write.cell().timestamp();
+    return later.replacedTime.equals(time)
+        || (write.isCollected()
+            && later.time.siteId() == time.siteId()
+            && later.replacedTime.clock() == 0)
+        || (time.isAfter(later.replacedTime) && restoredEdits.isEditOfOriginal(time, later.time));
+  }
+
+  /** Release 0.1.0 does not say what a write replaced. */
+  private boolean lacksReplacedTime(LaterWrite later) {
+    return !isSnapshot
+        && later.replacedTime.equals(ReplacedTime.UNKNOWN)
+        && !later.state.equals(clock);
+  }
+
+  /** Such a DELETE can have hidden {@code cell} from an author that had received it. */
+  private boolean hasNewEarlierDelete(Cell cell) {
+    Timestamp deleteTime = merged.deleteTime();
+    return deleteTime != null
+        && cell.timestamp().isAfter(deleteTime)
+        && (clock == null || deleteTime.isAfter(clock.deleteTime()));
+  }
+
+  private Loss classifyReplacedWrite(Cell cell, @Nullable Loss listed, LaterWrite earliest) {
     Timestamp listedTime = listed == null ? null : listed.winnerTime();
-    if (listedTime != null
+    boolean hasLaterWinner = listedTime != null && listedTime.isAfter(cell.timestamp());
+    if (listed != null
+        && listedTime != null
         && (earliest.state.equals(clock)
-            || (listedTime.isAfter(cell.timestamp()) && !listedTime.isAfter(earliest.time)))) {
+            || (hasLaterWinner && !listedTime.isAfter(earliest.time)))) {
       return listed;
     }
     Reception reception =
         judgeCollectedWrite(cell.timestamp(), earliest.time, earliest.replacedTime);
     if (reception == Reception.RECEIVED) {
-      return listed != null && listed.kind() != Kind.UNDETERMINED ? listed : null;
+      return listed != null && listed.kind() == Kind.DELETED && !hasLaterWinner
+          ? listed
+          : new Loss(Kind.TRACKED, earliest.time);
     }
     Kind kind = reception == Reception.UNKNOWN ? Kind.UNDETERMINED : chooseKind(cell, earliest);
     Loss earlierDelete =
@@ -179,7 +229,11 @@ final class ConflictRules {
 
   private @Nullable Loss classifyLatestWrite(Cell cell, @Nullable Loss listed) {
     if (!merged.isVisible()) {
-      return listed != null ? listed : new Loss(Kind.DELETED, merged.deleteTime());
+      Timestamp deleteTime = merged.deleteTime();
+      if (listed != null && (deleteTime == null || !listed.equals(Loss.COLLECTED))) {
+        return listed;
+      }
+      return new Loss(deleteTime == null ? Kind.UNDETERMINED : Kind.DELETED, deleteTime);
     }
     // The winner is also absent if its column was dropped or its clock collected.
     boolean isShown =
@@ -232,25 +286,59 @@ final class ConflictRules {
         : null;
   }
 
-  private @Nullable Loss classifyDelete(Timestamp time) {
+  private @Nullable Loss classifyDelete(Timestamp time, @Nullable Loss listed) {
+    if (listed != null && listed.kind() == Kind.DUPLICATE_ROWS) {
+      return listed;
+    }
+    List<LaterWrite> successors = listLaterWrites(new Cell(INSERT_COLUMN_ID, time, null), states);
+    successors.removeIf(later -> later.time.equals(time));
+    List<LaterWrite> inserts = successors.stream().filter(later -> !later.isDelete).toList();
+    Timestamp listedTime = listed == null ? null : listed.winnerTime();
+    if (inserts.stream().anyMatch(later -> later.replacedTime.equals(time))
+        || (listedTime == null && hasInsertAfter(time))) {
+      return null;
+    }
+    Loss loss = listed;
+    if (!inserts.isEmpty() && (listedTime != null || merged.isVisible())) {
+      LaterWrite earliest = Collections.min(inserts, Comparator.comparing(LaterWrite::time));
+      if (listedTime == null || listedTime.isAfter(earliest.time)) {
+        loss = new Loss(chooseDeleteKind(time, earliest), earliest.time);
+      }
+    }
+    if (loss == null) {
+      return merged.isVisible() ? null : findDuplicateRows(time);
+    }
+    // An INSERT that names another DELETE replaced a row that its author knew to be deleted.
+    Timestamp winnerTime = loss.winnerTime();
+    boolean followsOtherDelete =
+        inserts.stream()
+            .filter(insert -> insert.time.equals(winnerTime))
+            .anyMatch(
+                insert ->
+                    successors.stream()
+                        .anyMatch(
+                            later -> later.isDelete && later.time.equals(insert.replacedTime)));
+    return followsOtherDelete ? null : loss;
+  }
+
+  private Kind chooseDeleteKind(Timestamp time, LaterWrite insert) {
+    if (insert.replacedTime.equals(ReplacedTime.UNKNOWN) || insert.replacedTime.isAfter(time)) {
+      return Kind.UNDETERMINED;
+    }
+    return switch (judgeCollectedWrite(time, insert.time, insert.replacedTime)) {
+      case RECEIVED -> isSnapshot ? Kind.UNDETERMINED : Kind.TRACKED;
+      case NOT_RECEIVED -> Kind.OVERWRITTEN;
+      case UNKNOWN -> Kind.UNDETERMINED;
+    };
+  }
+
+  private @Nullable Loss findDuplicateRows(Timestamp time) {
     DeletedRow deleted =
         states.stream()
             .filter(state -> time.equals(state.deleteTime()))
             .findFirst()
             .orElseThrow()
             .deletedRow();
-    if (merged.isVisible()) {
-      Timestamp replacedTime = merged.insertReplacedTime();
-      Timestamp insertTime = Objects.requireNonNull(merged.insertTime());
-      boolean isUnseen =
-          ReplacedTime.removeHorizon(replacedTime).equals(ReplacedTime.NO_ROW)
-              ? mayLackClock(deleted.rowTime(), insertTime, replacedTime)
-                  && judgeCollectedWrite(time, insertTime, replacedTime) == Reception.NOT_RECEIVED
-              : !replacedTime.equals(ReplacedTime.UNKNOWN) && time.isAfter(replacedTime);
-      return isUnseen && insertTime.siteId() != time.siteId() && !hasInsertAfter(time)
-          ? new Loss(Kind.OVERWRITTEN, insertTime)
-          : null;
-    }
     for (RowState state : states) {
       Timestamp otherTime = state.deleteTime();
       if (otherTime != null
@@ -309,9 +397,9 @@ final class ConflictRules {
         .orElse(deleted.rowTime());
   }
 
-  private List<LaterWrite> listLaterWrites(Cell cell) {
+  private List<LaterWrite> listLaterWrites(Cell cell, List<RowState> rows) {
     List<LaterWrite> writes = new ArrayList<>();
-    for (RowState state : states) {
+    for (RowState state : rows) {
       Timestamp deleteTime = state.deleteTime();
       if (deleteTime != null && !cell.timestamp().isAfter(deleteTime)) {
         writes.add(

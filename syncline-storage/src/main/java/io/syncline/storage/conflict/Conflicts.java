@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Conflicts {
   public static final long RETENTION_MILLIS = Duration.ofDays(30).toMillis();
 
+  /** The FROM and WHERE clauses of the listed conflicts. */
+  private static final String LISTED_SQL = " FROM _syncline_conflict WHERE kind != 'tracked'";
+
   private static final String TABLE = "_syncline_conflict";
 
   private final Database database;
@@ -59,17 +62,20 @@ public final class Conflicts {
           iif(winner_site_id = %2$d, %3$d, winner_site_id) AS winner_site_id,
           strftime(%1$s, (winner_clock >> 16) / 1000.0, 'unixepoch') AS winner_time,
           strftime(%1$s, detected_at / 1000.0, 'unixepoch') AS detection_time
-        FROM _syncline_conflict""",
-                "'%Y-%m-%d %H:%M:%f'", Migration.RESIDUAL_SITE_ID, Migration.AUTHOR_SITE_ID)));
+        %4$s""",
+                "'%Y-%m-%d %H:%M:%f'",
+                Migration.RESIDUAL_SITE_ID,
+                Migration.AUTHOR_SITE_ID,
+                LISTED_SQL)));
   }
 
   public long countConflicts() {
-    return database.queryLong("SELECT count(*) FROM _syncline_conflict");
+    return database.queryLong("SELECT count(*)" + LISTED_SQL);
   }
 
   /** Returns a sum over the listed writes, which changes with the list and is 0 if it is empty. */
   public long computeChecksum() {
-    return database.queryLong("SELECT sum(1 + clock % 1000000007) FROM _syncline_conflict");
+    return database.queryLong("SELECT sum(1 + clock % 1000000007)" + LISTED_SQL);
   }
 
   /** Returns the {@code limit} conflicts that were found last, of the site {@code siteId}. */
@@ -78,7 +84,8 @@ public final class Conflicts {
         """
         SELECT kind, winner_clock, winner_site_id, clock, table_name, row_key, column_name, value,
           table_id
-        FROM _syncline_conflict ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?""",
+        FROM _syncline_conflict WHERE kind != 'tracked'
+        ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?""",
         row ->
             new Conflict(
                 row.getString(4),
@@ -152,6 +159,14 @@ public final class Conflicts {
             table.getId(),
             key.getBytes())
         .orElse(null);
+  }
+
+  /** Returns the ascending keys that have a {@link Loss#COLLECTED} write. */
+  List<RowKey> listCollectedKeys(Table table) {
+    return database.queryList(
+        "SELECT DISTINCT row_key FROM _syncline_conflict WHERE table_id = ? AND kind = 'tracked' AND winner_clock IS NULL ORDER BY row_key",
+        row -> RowKey.fromBytes(row.getBytes(0)),
+        table.getId());
   }
 
   List<SiteWrite> listWrites(Table table, RowKey key, int siteId) {

@@ -4,6 +4,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.Timestamp;
+import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.Statement;
@@ -12,13 +13,19 @@ import java.util.List;
 
 /**
  * Bounds when this site's writes reached the fleet. An author that has collected a value's clock
- * cannot name it as replaced, but had received every write that was delivered before it collected.
+ * cannot name it as replaced, but had received every write that was delivered before its {@link
+ * Completeness} time.
  *
  * <p>A write is delivered soon after it was made, or at the end of a recorded offline period.
  */
 public final class DeliveryTimes {
-  private static final String CONTACT_MILLIS = "contact_millis";
-  private static final String HISTORY_MILLIS = "device_history_millis";
+  static final String CONTACT_MILLIS = "contact_millis";
+  static final String HISTORY_MILLIS = "device_history_millis";
+
+  /**
+   * The greatest clock up to which depots had acknowledged the site's edits at the last contact.
+   */
+  private static final String DELIVERED_CLOCK = "delivered_clock";
 
   /** A JSON array of {@code [startMillis, endMillis]}, in time order. */
   private static final String OFFLINE_PERIODS = "offline_periods";
@@ -41,7 +48,7 @@ public final class DeliveryTimes {
     UNKNOWN
   }
 
-  private record OfflinePeriod(long startMillis, long endMillis) {}
+  private record OfflinePeriod(long startMillis, long endMillis, long deliveredClock) {}
 
   public DeliveryTimes(Database database) {
     this.database = database;
@@ -49,14 +56,15 @@ public final class DeliveryTimes {
   }
 
   /**
-   * Records that the site's sealed edits have reached a depot that is not isolated. It seldom
-   * writes.
+   * Records that the site's acknowledged edits have reached a depot that is not isolated. It writes
+   * only after a delivery, or seldom.
    *
    * @param deviceHistoryMillis how long every site of the fleet keeps a row clock at least
    */
   public void recordContact(long nowMillis, long deviceHistoryMillis) {
     long marginMillis = deviceHistoryMillis / MARGINS_PER_HISTORY;
-    if (Math.abs(nowMillis - metadata.getLong(CONTACT_MILLIS)) < marginMillis) {
+    if (Math.abs(nowMillis - metadata.getLong(CONTACT_MILLIS)) < marginMillis
+        && findAcknowledgedClock() == metadata.getLong(DELIVERED_CLOCK)) {
       return;
     }
     database.runInTransaction(
@@ -68,11 +76,23 @@ public final class DeliveryTimes {
                   ? previousMillis
                   : findOldestDelayedMillis(nowMillis, marginMillis);
           if (nowMillis - startMillis > 2 * marginMillis) {
-            addOfflinePeriod(new OfflinePeriod(startMillis - marginMillis, nowMillis));
+            addOfflinePeriod(
+                new OfflinePeriod(
+                    startMillis - marginMillis, nowMillis, metadata.getLong(DELIVERED_CLOCK)));
           }
           metadata.setValue(CONTACT_MILLIS, nowMillis);
+          metadata.setValue(DELIVERED_CLOCK, findAcknowledgedClock());
           metadata.setValue(HISTORY_MILLIS, deviceHistoryMillis);
         });
+  }
+
+  private long findAcknowledgedClock() {
+    SealedBatches batches = new SealedBatches(database);
+    long headClock = batches.getChainHead().maxClock();
+    return batches
+        .findFirstUnacknowledgedBatch()
+        .map(batch -> batch.header().minClock() - 1)
+        .orElse(headClock);
   }
 
   /**
@@ -86,18 +106,26 @@ public final class DeliveryTimes {
       return Reception.NOT_RECEIVED;
     }
     long historyMillis = metadata.getLong(HISTORY_MILLIS);
-    long marginMillis = historyMillis / MARGINS_PER_HISTORY;
     long deliveryMillis =
         listOfflinePeriods().stream()
-            .filter(period -> period.startMillis <= writeMillis)
+            .filter(
+                period ->
+                    period.startMillis <= writeMillis && period.deliveredClock < writeTime.clock())
             .mapToLong(OfflinePeriod::endMillis)
-            .reduce(writeMillis + 2 * marginMillis, Math::max);
-    long collectionMillis =
-        ReplacedTime.getMinHorizonMillis(replacedTime, editTime) + historyMillis;
-    return writeMillis <= metadata.getLong(CONTACT_MILLIS)
-            && deliveryMillis + marginMillis <= collectionMillis
+            .reduce(writeMillis + 2 * (historyMillis / MARGINS_PER_HISTORY), Math::max);
+    long completeMillis =
+        ReplacedTime.findCompleteMillis(replacedTime, editTime)
+            .orElse(
+                computeImpliedCompleteMillis(
+                    ReplacedTime.getMinHorizonMillis(replacedTime, editTime), historyMillis));
+    return writeMillis <= metadata.getLong(CONTACT_MILLIS) && deliveryMillis <= completeMillis
         ? Reception.RECEIVED
         : Reception.UNKNOWN;
+  }
+
+  /** Returns the {@link Completeness} time of an edit that states only {@code horizonMillis}. */
+  static long computeImpliedCompleteMillis(long horizonMillis, long historyMillis) {
+    return horizonMillis + historyMillis - historyMillis / MARGINS_PER_HISTORY;
   }
 
   /**
@@ -147,8 +175,8 @@ public final class DeliveryTimes {
 
   private List<OfflinePeriod> listOfflinePeriods() {
     return database.queryList(
-        "SELECT period.value ->> 0, period.value ->> 1 FROM _syncline_meta AS meta, json_each(meta.value) AS period WHERE name = ?",
-        row -> new OfflinePeriod(row.getLong(0), row.getLong(1)),
+        "SELECT period.value ->> 0, period.value ->> 1, period.value ->> 2 FROM _syncline_meta AS meta, json_each(meta.value) AS period WHERE name = ?",
+        row -> new OfflinePeriod(row.getLong(0), row.getLong(1), row.getLong(2)),
         OFFLINE_PERIODS);
   }
 
@@ -156,13 +184,15 @@ public final class DeliveryTimes {
     List<OfflinePeriod> periods = new ArrayList<>(listOfflinePeriods());
     periods.add(added);
     if (periods.size() > MAX_PERIOD_COUNT) {
-      long startMillis = periods.remove(0).startMillis;
-      periods.set(0, new OfflinePeriod(startMillis, periods.get(0).endMillis));
+      OfflinePeriod oldest = periods.remove(0);
+      periods.set(
+          0,
+          new OfflinePeriod(oldest.startMillis, periods.get(0).endMillis, oldest.deliveredClock));
     }
     metadata.setValue(
         OFFLINE_PERIODS,
         periods.stream()
-            .map(period -> List.of(period.startMillis, period.endMillis))
+            .map(period -> List.of(period.startMillis, period.endMillis, period.deliveredClock))
             .toList()
             .toString());
   }

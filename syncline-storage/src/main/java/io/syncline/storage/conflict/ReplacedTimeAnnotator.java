@@ -13,6 +13,7 @@ import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -40,6 +41,13 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
   private final Database database;
   private final SeenRows seenRows;
   private final long horizonClock;
+  private final long impliedCompleteMillis;
+  private final long completeMillis;
+  private final long previousCompleteMillis;
+  private final long advanceSequence;
+
+  /** The greatest clock of the recorded edits that have {@link #previousCompleteMillis}. */
+  private long maxPreviousClock;
 
   /**
    * The replica's clocks, and above them the rows that this seal has annotated; for a shadowed row,
@@ -59,11 +67,22 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     this.database = database;
     seenRows = new SeenRows(database);
     horizonClock = Horizon.readHorizon(database).clock();
+    impliedCompleteMillis =
+        DeliveryTimes.computeImpliedCompleteMillis(
+            Timestamp.toEpochMillis(horizonClock),
+            new Metadata(database).getLong(DeliveryTimes.HISTORY_MILLIS));
+    Completeness completeness = new Completeness(database);
+    completeMillis = completeness.getCompleteMillis();
+    previousCompleteMillis = completeness.getPreviousMillis();
+    advanceSequence = completeness.getAdvanceSequence();
     clocks = new RowClocks(database);
   }
 
   /** Call for each edit in commit order, before adding it to the {@link BatchBuilder}. */
   public void recordEdit(UnsealedEdit edit) {
+    if (edit.sequence() <= advanceSequence) {
+      maxPreviousClock = Math.max(maxPreviousClock, edit.change().getMaxClock());
+    }
     if (hasShadowedRowsByTableId.computeIfAbsent(edit.tableId(), seenRows::hasRows)) {
       pendingEdits
           .computeIfAbsent(new RowId(edit.tableId(), edit.change().key()), id -> new ArrayList<>())
@@ -205,10 +224,16 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
 
   /** A row that has a DELETE has lost no clock since. */
   private Timestamp addHorizon(Timestamp replacedTime, Timestamp editTime, RowState seen) {
-    return horizonClock == 0 || replacedTime.clock() != 0 || seen.deleteTime() != null
-        ? replacedTime
-        : ReplacedTime.addHorizon(
-            replacedTime, editTime, Timestamp.toEpochMillis(horizonClock) + 1);
+    if (horizonClock == 0 || replacedTime.clock() != 0 || seen.deleteTime() != null) {
+      return replacedTime;
+    }
+    Timestamp time =
+        ReplacedTime.addHorizon(replacedTime, editTime, Timestamp.toEpochMillis(horizonClock) + 1);
+    long editCompleteMillis =
+        editTime.clock() <= maxPreviousClock ? previousCompleteMillis : completeMillis;
+    return completeMillis == 0 || editCompleteMillis >= impliedCompleteMillis
+        ? time
+        : ReplacedTime.addCompleteness(time, editTime, editCompleteMillis);
   }
 
   /** A row without a clock existed if its first edit is not an INSERT. */

@@ -18,7 +18,14 @@ record SiteWrite(Cell cell, @Nullable Loss loss) {
   static final int DELETE_COLUMN_ID = -1;
 
   /** The kind of a conflict and the write that won it. */
-  record Loss(Conflict.Kind kind, @Nullable Timestamp winnerTime) {}
+  record Loss(Conflict.Kind kind, @Nullable Timestamp winnerTime) {
+    /** The table shows the write and holds its value, but a snapshot has removed its clock. */
+    static final Loss COLLECTED = new Loss(Conflict.Kind.TRACKED, null);
+  }
+
+  boolean isCollected() {
+    return Loss.COLLECTED.equals(loss);
+  }
 
   boolean isSameWrite(Cell other) {
     return cell.columnId() == other.columnId() && cell.timestamp().equals(other.timestamp());

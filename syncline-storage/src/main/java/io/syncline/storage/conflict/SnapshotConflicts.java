@@ -1,5 +1,6 @@
 package io.syncline.storage.conflict;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
@@ -10,7 +11,10 @@ import io.syncline.storage.row.TableRows;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Finds the conflicts of tables that a snapshot is about to overwrite without a merge of each row.
@@ -31,37 +35,73 @@ public final class SnapshotConflicts {
     RowClocks.Cursor snapshotClocks = new RowClocks(snapshot).openCursor(table);
     try (SqlTableWriter rows = new SqlTableWriter(database, table);
         TableRows snapshotRows = new TableRows(snapshot, table)) {
-      ConflictDetector detector = new ConflictDetector(database, table, rows, writer, context);
+      ConflictDetector detector =
+          new ConflictDetector(database, table, rows, writer, context.toSnapshotContext());
       RowClocks.Cursor cursor = clocks.openCursor(table);
       unsealedRows.forEachKey(table, key -> detector.recordEditedRow(key, cursor.findClock(key)));
-      clocks.forEachClockOfAuthor(
+      forEachOwnRow(
+          database,
           table,
-          context.siteId(),
+          context,
+          detector,
           clock -> {
             RowState change = snapshotClocks.findClock(clock.key());
-            if (clock.isVisible() && clock.getMinClock() < horizonClock && !clock.equals(change)) {
-              detector.examineCollectedRow(
-                  clock,
-                  snapshotRows.loadValues(clock.key(), change),
-                  horizonClock,
-                  unsealedRows.findEdits(table, clock.key()));
+            if (clock.equals(change)) {
+              return;
             }
-            if (change != null && !change.equals(clock)) {
-              if (change.isVisible() && change.hasAuthor(context.siteId())) {
-                // A restored site can lack the values of its own writes.
-                change = snapshotRows.loadValues(change.key(), change);
-              }
+            RowState unsealedEdits = unsealedRows.findEdits(table, clock.key());
+            if (change != null) {
               RowState merged = SeenRows.joinTimestamps(clock, change);
+              // A restored site can lack the values of its own writes.
               detector.updateConflicts(
-                  List.of(change),
+                  List.of(
+                      change.isVisible() && context.hasOwnWrite(change)
+                          ? snapshotRows.loadValues(change.key(), change)
+                          : change),
                   clock,
                   merged.withCells(
                       merged.cells().stream().map(cell -> cell.withValue(null)).toList()),
-                  unsealedRows.findEdits(table, clock.key()),
+                  unsealedEdits,
                   false);
+            }
+            if (horizonClock > clock.getMinClock()) {
+              detector.examineCollectedRow(
+                  clock, snapshotRows.loadValues(clock.key(), change), horizonClock, unsealedEdits);
             }
           });
     }
+  }
+
+  /**
+   * Passes, in key order, the clock of each row with a write of the site, including tracked ones.
+   */
+  private static void forEachOwnRow(
+      Database database,
+      Table table,
+      ConflictDetector.Context context,
+      ConflictDetector detector,
+      Consumer<RowState> consumer) {
+    RowClocks clocks = new RowClocks(database);
+    RowClocks.Cursor cursor = clocks.openCursor(table);
+    Deque<RowKey> collectedKeys =
+        new ArrayDeque<>(new Conflicts(database).listCollectedKeys(table));
+    Consumer<RowKey> collectedConsumer =
+        key -> consumer.accept(detector.addCollectedWrites(key, cursor.findClock(key)));
+    Consumer<RowState> clockConsumer =
+        clock -> {
+          while (!collectedKeys.isEmpty() && collectedKeys.element().compareTo(clock.key()) < 0) {
+            collectedConsumer.accept(collectedKeys.remove());
+          }
+          if (context.hasOwnWrite(clock) && !clock.key().equals(collectedKeys.peek())) {
+            consumer.accept(clock);
+          }
+        };
+    if (context.siteId() == Migration.AUTHOR_SITE_ID) {
+      clocks.forEachClock(table, clockConsumer);
+    } else {
+      clocks.forEachClockOfAuthor(table, context.siteId(), clockConsumer);
+    }
+    collectedKeys.forEach(collectedConsumer);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.row.GeneratedValues;
 import io.syncline.storage.row.GroupingTableWriter;
 import io.syncline.storage.row.RowClocks;
@@ -34,6 +35,7 @@ final class ChangeWriter implements AutoCloseable {
   private boolean areUnsealedRowsCurrent;
   private @Nullable TableMerger merger;
   private long pendingDroppedBytes;
+  private ConflictDetector.Context conflictContext;
 
   private record QueuedRowWriter(InternalRowWriter target, Executor queue)
       implements InternalRowWriter {
@@ -61,8 +63,14 @@ final class ChangeWriter implements AutoCloseable {
     internalWriter =
         new QueuedRowWriter(new SqlInternalRowWriter(stores.database), this::runOrDefer);
     this.stores = stores;
+    conflictContext = stores.getConflictContext();
     this.catalog = catalog;
     this.rowClocks = new RowClocks(stores.database, PlanMemory.MAX_CLOCK_BYTES);
+  }
+
+  /** Call first if the received rows are another site's row clocks instead of batches. */
+  void enableSnapshotMode() {
+    conflictContext = conflictContext.toSnapshotContext();
   }
 
   /** Call before the first {@link #writeReceivedRows}. */
@@ -145,7 +153,7 @@ final class ChangeWriter implements AutoCloseable {
               (row, write) ->
                   runOrDefer(
                       () -> stores.discarded.recordIgnoredWrite(stores.schema, table, row, write)),
-              stores.getConflictContext());
+              conflictContext);
     }
     return merger;
   }

@@ -125,6 +125,7 @@ final class SnapshotJoin {
    */
   void joinTables(List<Table> snapshotTables, List<Table> copiedTables) {
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+      writer.enableSnapshotMode();
       Set<Integer> missingSiteIds = stores.applied.findSitesMissingFrom(snapshot);
       // Conflicts were examined in the other direction. This one would list writes that the site
       // has replaced.

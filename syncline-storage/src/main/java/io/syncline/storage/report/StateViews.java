@@ -34,7 +34,7 @@ public final class StateViews {
           %4$s AS quarantined_edit_count,
           coalesce((SELECT value FROM _syncline_meta WHERE name = 'dropped_value_count'), 0)
             AS dropped_value_count,
-          (SELECT count(*) FROM _syncline_conflict) AS conflict_count,
+          (SELECT count(*) FROM _syncline_conflict WHERE kind != 'tracked') AS conflict_count,
           EXISTS(SELECT 1 FROM _syncline_held WHERE required_version > state.pin)
             OR EXISTS(SELECT 1 FROM _syncline_meta, _syncline_migration
               WHERE _syncline_meta.name = 'is_snapshot_unusable' AND value AND version > state.pin)

@@ -9,7 +9,6 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,9 +20,6 @@ import java.util.function.BiConsumer;
  * Horizon} does not exclude has the same effect on that row as on the original.
  */
 final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWriter> {
-  /** The site's own DELETE stays this much longer, in case it loses to a concurrent INSERT. */
-  private static final long OWN_TOMBSTONE_CLOCKS =
-      Timestamp.toClock(Duration.ofDays(30).toMillis());
 
   private final Table table;
   private final Horizon horizon;
@@ -53,7 +49,7 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
     protectedKeys =
         new HashSet<>(
             database.queryList(
-                "SELECT row_key FROM main._syncline_shadowed WHERE table_id = ?1 UNION SELECT row_key FROM main._syncline_conflict WHERE table_id = ?1",
+                "SELECT row_key FROM main._syncline_shadowed WHERE table_id = ?1 UNION SELECT row_key FROM main._syncline_conflict WHERE table_id = ?1 AND kind != 'tracked'",
                 row -> RowKey.fromBytes(row.getBytes(0)),
                 table.getId()));
     for (Column target : table.getColumns()) {
@@ -89,11 +85,16 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
         && (clock.isVisible() || clock.cells().isEmpty());
   }
 
+  /** Such a write or DELETE can lose to an edit of any age, and must then be listed. */
+  private boolean showsOwnWrite(RowState clock) {
+    Timestamp deleteTime = clock.deleteTime();
+    return clock.isVisible()
+        ? clock.hasAuthor(siteId)
+        : deleteTime != null && deleteTime.siteId() == siteId;
+  }
+
   private boolean isCollected(RowState clock) {
-    long maxClock = clock.getMaxClock();
-    if (maxClock >= horizon.clock()
-        || (clock.hasAuthor(siteId)
-            && (clock.isVisible() || maxClock >= horizon.clock() - OWN_TOMBSTONE_CLOCKS))) {
+    if (clock.getMaxClock() >= horizon.clock() || showsOwnWrite(clock)) {
       return false;
     }
     for (Cell cell : clock.cells()) {

@@ -46,6 +46,10 @@ final class StatusReporter {
   private final StatusSchedule schedule;
   private final Deque<CompletableFuture<ReportReply>> pendingReplies = new ArrayDeque<>();
   private long durationMillis;
+
+  /** The latest {@code complete_millis} of a reply whose ranges the site has merged. */
+  private long completeMillis;
+
   private boolean isSnapshotUnusable;
 
   StatusReporter(
@@ -109,9 +113,15 @@ final class StatusReporter {
     link.send(Message.newBuilder().setReport(report));
     return reply
         .thenApply(
-            received ->
-                VectorCodec.expandLowerBound(
-                    received.getReplicated(), services.getLog().getHeads()))
+            received -> {
+              VersionVector heads = services.getLog().getHeads();
+              if (isRoundEnd
+                  || (!link.hasPendingInput()
+                      && services.getApplier().getApplied().covers(heads))) {
+                completeMillis = received.getCompleteMillis();
+              }
+              return VectorCodec.expandLowerBound(received.getReplicated(), heads);
+            })
         .thenCompose(
             replicated ->
                 CompletableFuture.allOf(
@@ -156,7 +166,9 @@ final class StatusReporter {
         .pruneReplica(replicated)
         .thenCompose(
             unused ->
-                isCurrent ? pruner.advanceHorizon() : CompletableFuture.completedFuture(false))
+                isCurrent
+                    ? pruner.advanceHorizon(completeMillis)
+                    : CompletableFuture.completedFuture(false))
         .thenCombine(services.getLog().submitRead(this::chooseRangeAge), (unused, age) -> age)
         .thenCompose(
             age ->

@@ -32,6 +32,9 @@ final class DepotComparisons {
   /** The log's heads at an earlier heartbeat since which the depot has been in contact. */
   private @Nullable VersionVector awaitedHeads;
 
+  /** The time before which {@link #awaitedHeads} cover what all depots accepted. */
+  private long awaitedCompleteMillis;
+
   private CompletableFuture<Boolean> advance = CompletableFuture.completedFuture(true);
   private int pollCount;
 
@@ -85,10 +88,11 @@ final class DepotComparisons {
       if (awaitedHeads != null) {
         advance =
             new Pruner(services)
-                .advanceHorizon()
+                .advanceHorizon(awaitedCompleteMillis)
                 .thenCompose(unused -> new Pruner(services).finishCollection());
       }
       awaitedHeads = services.getLog().getHeads().createCopy();
+      awaitedCompleteMillis = depot.getGossip().computeCompleteMillis();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
 import io.syncline.sync.protocol.NodeServices;
@@ -49,6 +50,7 @@ final class Gossip implements NeighborDialer.Network {
   private final ClockMonitor clockMonitor;
   private final Host host;
   private final List<GossipSession> sessions = new ArrayList<>();
+  private final CompletenessTracker completeness = new CompletenessTracker();
   private final FetchScheduler scheduler;
   private final SeedDialer seedDialer;
   private final ServerInstances instances;
@@ -206,6 +208,28 @@ final class Gossip implements NeighborDialer.Network {
     return replicated;
   }
 
+  /** Returns the time before which the log has every entry that any depot accepted, or 0. */
+  long computeCompleteMillis() {
+    long nowMillis = clockMonitor.getAgreedClock().getEpochMillis();
+    VersionVector heads = services.getLog().getHeads();
+    for (GossipSession session : listDistinctSessions()) {
+      int depotId = session.getDepotId();
+      completeness.recordHeads(
+          depotId, nowMillis, selectStreams(session.getPeerHeads(), depotId), heads);
+    }
+    return isIsolated() || !clockMonitor.allowsRetention()
+        ? 0
+        : completeness.computeCompleteMillis(getPeerIds(), heads, nowMillis);
+  }
+
+  private static VersionVector selectStreams(VersionVector heads, int depotId) {
+    VersionVector selected = new VersionVector();
+    heads.getStreamIds().stream()
+        .filter(streamId -> StreamIds.getDepotId(streamId) == depotId)
+        .forEach(streamId -> selected.setOffset(streamId, heads.getOffset(streamId)));
+    return selected;
+  }
+
   /** Takes over a link whose handshake has succeeded. The peer knows {@code sentVector}. */
   void addSession(
       Link link, VersionVector sentVector, VersionVector peerVector, boolean isOutbound) {
@@ -237,6 +261,15 @@ final class Gossip implements NeighborDialer.Network {
 
   /** Stores site records and passes on the ones that are new. */
   CompletableFuture<Void> mergeSiteRecords(List<SiteRecord> records, int sourceId) {
+    for (SiteRecord item : records) {
+      if (item.hasStatus() && item.getSiteId() == item.getDepotId()) {
+        completeness.recordHeads(
+            item.getDepotId(),
+            item.getEpochMillis(),
+            VectorCodec.decodeVector(item.getOwnHeads()),
+            services.getLog().getHeads());
+      }
+    }
     return services
         .getLog()
         .submitWrite(log -> FleetStatus.mergeRecords(log, records, sourceId))
@@ -279,6 +312,11 @@ final class Gossip implements NeighborDialer.Network {
   /** Dates a record about {@code siteId} and spreads it. */
   CompletableFuture<Void> publishSiteRecord(int siteId, SiteRecord.Builder item) {
     dateSiteRecord(siteId, item);
+    if (item.hasStatus() && siteId == services.getSiteId()) {
+      item.setOwnHeads(
+          VectorCodec.encodeOffsets(
+              selectStreams(services.getLog().getHeads(), siteId).getOffsets()));
+    }
     return mergeSiteRecords(
         List.of(
             item.hasStoredOffsets()

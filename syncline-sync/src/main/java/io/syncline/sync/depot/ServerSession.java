@@ -52,6 +52,9 @@ final class ServerSession implements Link.Listener {
   /** The heads when the pull began. The first advances after that can lie before them. */
   private VersionVector initialHeads = new VersionVector();
 
+  /** The ranges sent before the next report's reply cover what all depots accepted before this. */
+  private long completeMillis;
+
   private boolean acceptsPushes;
   private boolean isWatching;
   private boolean isInRound = true;
@@ -79,6 +82,7 @@ final class ServerSession implements Link.Listener {
           depot.computeDigest(), digest -> link.send(Message.newBuilder().setDigest(digest)));
       return;
     }
+    completeMillis = depot.getGossip().computeCompleteMillis();
     VersionVector heads = services.getLog().getHeads().createCopy();
     boolean isOlder = link.getPeerVersion().isOlder();
     if (isOlder) {
@@ -314,6 +318,8 @@ final class ServerSession implements Link.Listener {
     if (report.getIsRoundEnd()) {
       isInRound = false;
       depot.getStatistics().recordRound(siteId, report.getStatus().getDurationMillis());
+    } else if (isWatching && rangeSender.isDrained()) {
+      completeMillis = depot.getGossip().computeCompleteMillis();
     }
     link.processMessage(
         message,
@@ -331,7 +337,10 @@ final class ServerSession implements Link.Listener {
     if (!link.getPeerVersion().isOlder()) {
       link.send(
           Message.newBuilder()
-              .setReportReply(ReportReply.newBuilder().setReplicated(depot.getReplicatedVector())));
+              .setReportReply(
+                  ReportReply.newBuilder()
+                      .setReplicated(depot.getReplicatedVector())
+                      .setCompleteMillis(completeMillis)));
     } else if (reminderHeartbeatCount == 0) {
       requestUpgrade();
     }

@@ -3,6 +3,7 @@ package io.syncline.sync.protocol;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.collection.Collector;
+import io.syncline.storage.conflict.Completeness;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.log.VersionVector;
@@ -59,14 +60,19 @@ public final class Pruner {
 
   /**
    * Moves the horizon of the row clocks, if that is due. Call it only while the site is in contact
-   * with the fleet: other sites infer from a horizon that its site has seen their earlier writes.
+   * with the fleet.
+   *
+   * @param completeMillis the site has merged what any depot accepted before this time; 0 if
+   *     unknown
    */
-  public CompletableFuture<Boolean> advanceHorizon() {
+  public CompletableFuture<Boolean> advanceHorizon(long completeMillis) {
     long nowMillis = services.getClock().getEpochMillis();
-    return services.getReplica().execute(replica -> advanceHorizon(replica, nowMillis));
+    return services
+        .getReplica()
+        .execute(replica -> advanceHorizon(replica, nowMillis, completeMillis));
   }
 
-  private void advanceHorizon(Replica replica, long nowMillis) {
+  private void advanceHorizon(Replica replica, long nowMillis, long completeMillis) {
     SyncSettings settings = services.getSettings();
     Role role = services.getSite().getIdentity().role();
     long historyMillis =
@@ -82,6 +88,11 @@ public final class Pruner {
         .getDatabase()
         .runWithoutFsync(
             () -> {
+              new Completeness(replica.getDatabase())
+                  .advanceTime(
+                      Math.min(completeMillis, nowMillis),
+                      settings.deviceHistoryMillis(),
+                      replica.getOutbox());
               new DeliveryTimes(replica.getDatabase())
                   .recordContact(nowMillis, settings.deviceHistoryMillis());
               collector.advanceIfDue(nowMillis, historyMillis, !role.isDepot());

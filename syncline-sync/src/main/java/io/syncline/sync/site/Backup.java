@@ -6,6 +6,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
+import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.salvage.ReplicaSalvage;
@@ -179,6 +180,12 @@ public final class Backup {
               });
       try (Replica replica = Replica.open(setup.getLayout().getDatabaseFile(), clock)) {
         replica.recordRestore();
+        replica
+            .getDatabase()
+            .runInTransaction(
+                () ->
+                    new RestoredEdits(replica.getDatabase())
+                        .recordEdits(replica.getOutbox(), clock.getEpochMillis()));
       } catch (StorageException e) {
         if (!e.isCorrupt()) {
           throw e;

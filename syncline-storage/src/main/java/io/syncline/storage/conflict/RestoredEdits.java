@@ -1,0 +1,43 @@
+package io.syncline.storage.conflict;
+
+import io.syncline.core.row.Timestamp;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+
+/**
+ * Identifies the edits that were unsealed in a restored backup. The original file had them too, and
+ * can have folded them into later edits, which then do not name them as replaced.
+ */
+public final class RestoredEdits {
+  private static final String LAST_EDIT_MILLIS = "restored_edit_millis";
+  private static final String RESTORE_MILLIS = "restored_at_millis";
+
+  private final Metadata metadata;
+
+  public RestoredEdits(Database database) {
+    metadata = new Metadata(database);
+  }
+
+  /** Call it in a transaction, before the restored file gets any edit. */
+  public void recordEdits(Outbox outbox, long nowMillis) {
+    if (!outbox.isEmpty()) {
+      // An edit follows the greatest received clock, which can be ahead of its wall time.
+      metadata.setValue(
+          LAST_EDIT_MILLIS,
+          Math.max(
+              outbox.getLastEditMillis(), Timestamp.toEpochMillis(metadata.getLong("max_clock"))));
+      metadata.setValue(RESTORE_MILLIS, nowMillis);
+    }
+  }
+
+  /**
+   * Returns whether the backup had the write at {@code writeTime}, and its original wrote at {@code
+   * editTime}.
+   */
+  boolean isEditOfOriginal(Timestamp writeTime, Timestamp editTime) {
+    return editTime.siteId() == writeTime.siteId()
+        && writeTime.getEpochMillis() <= metadata.getLong(LAST_EDIT_MILLIS)
+        && editTime.getEpochMillis() < metadata.getLong(RESTORE_MILLIS);
+  }
+}
