@@ -64,15 +64,7 @@ public final class WriteReports {
   public List<Report> listLostWrites(String siteName) {
     List<Integer> siteIds = names.listSiteIds(siteName);
     return describeWrites(
-        () ->
-            siteIds.stream()
-                .flatMap(
-                    siteId ->
-                        replica
-                            .getWriteHistory()
-                            .listLostWrites(siteId, this::forEachRetainedBatch)
-                            .stream())
-                .toList());
+        () -> replica.getWriteHistory().listLostWrites(siteIds, this::forEachRetainedBatch));
   }
 
   /** Returns a view that reads each write when it is printed, while the replica is open. */

@@ -85,8 +85,14 @@ public final class WriteHistory {
 
   /** Returns a site's writes that another site's edit, or a drop, has replaced, oldest first. */
   public List<Write> listLostWrites(int siteId, Consumer<Consumer<Batch>> batches) {
+    return listLostWrites(List.of(siteId), batches);
+  }
+
+  /** Returns the lost writes of all {@code siteIds} in one list, oldest first. */
+  public List<Write> listLostWrites(List<Integer> siteIds, Consumer<Consumer<Batch>> batches) {
     return SortedWrites.collectWrites(
-        database, consumer -> forEachLostWrite(siteId, batches, consumer));
+        database,
+        consumer -> siteIds.forEach(siteId -> forEachLostWrite(siteId, batches, consumer)));
   }
 
   private void forEachLostWrite(
