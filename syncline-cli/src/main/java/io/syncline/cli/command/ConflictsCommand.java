@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
+import io.syncline.cli.output.ReportSource;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.SiteNames;
 import io.syncline.cli.report.WriteReports;
@@ -43,7 +44,7 @@ final class ConflictsCommand extends ReplicaCommand {
     } else {
       checkDepot(site);
       List<Report> writes = new WriteReports(site, replica).listLostWrites(name);
-      printConflicts(name, writes.size(), writes);
+      printConflicts(name, writes.size(), writes::forEach);
     }
     return ExitCode.DONE;
   }
@@ -55,18 +56,17 @@ final class ConflictsCommand extends ReplicaCommand {
     printConflicts(
         site.getIdentity().name(),
         conflictCount,
-        conflicts
-            .listConflicts(
-                replica.getSchema().getCatalog(), replica.getSiteId(), limitOption.getLimit())
-            .stream()
-            .map(conflict -> describeConflict(conflict, names))
-            .toList());
+        consumer ->
+            conflicts
+                .listConflicts(
+                    replica.getSchema().getCatalog(), replica.getSiteId(), limitOption.getLimit())
+                .forEach(conflict -> consumer.accept(describeConflict(conflict, names))));
     if (conflictCount > limitOption.getLimit()) {
       printWarning("only the latest " + limitOption.getLimit() + " are listed; raise --limit");
     }
   }
 
-  private void printConflicts(String siteName, long conflictCount, List<Report> conflicts) {
+  private void printConflicts(String siteName, long conflictCount, ReportSource conflicts) {
     reportOption.printReport(
         getContext(),
         new Report()

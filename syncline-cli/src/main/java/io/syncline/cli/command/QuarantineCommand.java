@@ -13,7 +13,6 @@ import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Site;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -128,9 +127,7 @@ final class QuarantineCommand extends ReplicaCommand {
     QuarantineReports reports = new QuarantineReports(site, replica);
     int limit = limitOption.getLimit();
     long offset = (pageNumber - 1L) * limit;
-    List<Report> heldEdits = reports.listHeldEdits(offset, limit + 1);
-    List<Report> droppedValues = reports.listDroppedValues(offset, limit + 1);
-    boolean hasNextPage = Math.max(heldEdits.size(), droppedValues.size()) > limit;
+    boolean hasNextPage = replica.getQuarantine().hasEntryAt(offset + limit);
     report
         .addField("schema_version", status.schemaVersion())
         .addField("quarantined_edit_count", status.quarantinedEditCount())
@@ -138,7 +135,7 @@ final class QuarantineCommand extends ReplicaCommand {
         .addField("next_page", hasNextPage ? pageNumber + 1 : null)
         .addField("groups", reports.listGroups())
         .addField("missing_predecessors", reports.listMissingPredecessors())
-        .addField("held_edits", heldEdits.stream().limit(limit).toList())
-        .addField("dropped_values", droppedValues.stream().limit(limit).toList());
+        .addField("held_edits", reports.listHeldEdits(offset, limit))
+        .addField("dropped_values", reports.listDroppedValues(offset, limit));
   }
 }

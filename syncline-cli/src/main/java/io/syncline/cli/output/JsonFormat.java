@@ -59,8 +59,20 @@ public final class JsonFormat {
       writeObject(generator, map);
     } else if (value instanceof List<?> list) {
       writeArray(generator, list);
+    } else if (value instanceof ReportSource source) {
+      generator.writeStartArray();
+      source.forEachReport(report -> writeReport(generator, report));
+      generator.writeEndArray();
     } else {
       generator.writeString(value.toString());
+    }
+  }
+
+  private static void writeReport(JsonGenerator generator, Report report) {
+    try {
+      writeValue(generator, report);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ordered, named fields that print as text or as one JSON object. A value is null, a boolean, a
- * number, a byte array, a list, a map, a nested report, or an object that prints as its string.
+ * number, a byte array, a list, a map, a nested report, a {@link ReportSource}, or an object that
+ * prints as its string.
  */
 public final class Report {
   private final Map<String, @Nullable Object> fields = new LinkedHashMap<>();
@@ -30,11 +31,13 @@ public final class Report {
   /** Prints one line per non-empty field, then each list of reports as a table. */
   public void printText(PrintWriter output) {
     Map<String, String> lines = new LinkedHashMap<>();
-    Map<String, List<?>> tables = new LinkedHashMap<>();
+    Map<String, ReportSource> tables = new LinkedHashMap<>();
     fields.forEach(
         (name, value) -> {
           if (value instanceof List<?> list && !list.isEmpty() && list.get(0) instanceof Report) {
-            tables.put(name, list);
+            tables.put(name, consumer -> list.forEach(row -> consumer.accept((Report) row)));
+          } else if (value instanceof ReportSource source) {
+            tables.put(name, source);
           } else if (value != null && !List.of().equals(value)) {
             lines.put(formatLabel(name) + ":", CellFormat.formatCell(value));
           }
@@ -46,18 +49,24 @@ public final class Report {
     tables.forEach((name, rows) -> printTable(output, name, rows));
   }
 
-  private static void printTable(PrintWriter output, String name, List<?> rows) {
-    output.println();
-    output.println(formatLabel(name) + ":");
-    List<String> labels =
-        ((Report) rows.get(0)).fields.keySet().stream().map(Report::formatLabel).toList();
-    RowWriter writer = new TableWriter(output, labels);
-    for (Object row : rows) {
-      List<@Nullable Object> cells = new ArrayList<>(((Report) row).fields.values());
-      cells.replaceAll(cell -> cell == null ? "-" : cell);
-      writer.writeRow(cells);
+  private static void printTable(PrintWriter output, String name, ReportSource rows) {
+    RowWriter[] writer = new RowWriter[1];
+    rows.forEachReport(
+        row -> {
+          if (writer[0] == null) {
+            output.println();
+            output.println(formatLabel(name) + ":");
+            writer[0] =
+                new TableWriter(
+                    output, row.fields.keySet().stream().map(Report::formatLabel).toList());
+          }
+          List<@Nullable Object> cells = new ArrayList<>(row.fields.values());
+          cells.replaceAll(cell -> cell == null ? "-" : cell);
+          writer[0].writeRow(cells);
+        });
+    if (writer[0] != null) {
+      writer[0].finishRows();
     }
-    writer.finishRows();
   }
 
   private static String formatLabel(String name) {

@@ -1,6 +1,7 @@
 package io.syncline.cli.report;
 
 import io.syncline.cli.output.Report;
+import io.syncline.cli.output.ReportSource;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.Edit;
 import io.syncline.storage.batch.Quarantine;
@@ -40,12 +41,15 @@ public final class QuarantineReports {
         .toList();
   }
 
-  public List<Report> listHeldEdits(long offset, int limit) {
-    return quarantine.listHeldEdits(offset, limit).stream().map(this::describeEntry).toList();
+  public ReportSource listHeldEdits(long offset, int limit) {
+    return consumer ->
+        quarantine.forEachHeldEdit(offset, limit, entry -> consumer.accept(describeEntry(entry)));
   }
 
-  public List<Report> listDroppedValues(long offset, int limit) {
-    return quarantine.listDroppedValues(offset, limit).stream().map(this::describeEntry).toList();
+  public ReportSource listDroppedValues(long offset, int limit) {
+    return consumer ->
+        quarantine.forEachDroppedValue(
+            offset, limit, entry -> consumer.accept(describeEntry(entry)));
   }
 
   private Report describeGroup(Quarantine.Group group) {

@@ -14,6 +14,7 @@ import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,9 +82,16 @@ public final class Quarantine {
 
   /** Returns a page of held edits, oldest batch first. Edits that a batch superseded are absent. */
   public List<Entry> listHeldEdits(long offset, int limit) {
+    List<Entry> page = new ArrayList<>();
+    forEachHeldEdit(offset, limit, page::add);
+    return page;
+  }
+
+  /** Like {@link #listHeldEdits}, but does not retain the entries. */
+  public void forEachHeldEdit(long offset, int limit, Consumer<Entry> consumer) {
     Catalog catalog = getLatestCatalog();
     BodyStore bodies = new BodyStore(database);
-    List<Entry> page = new ArrayList<>();
+    int[] remainingCount = {limit};
     long[] skipCount = {offset};
     database.forEachRow(
         "SELECT header, hash, max_clock, site_id, "
@@ -92,17 +100,18 @@ public final class Quarantine {
             + UnverifiedBatches.REASON
             + "' FROM _syncline_unverified ORDER BY 3, 2",
         row -> {
-          if (page.size() < limit) {
+          if (remainingCount[0] > 0) {
             Batch batch = bodies.mapBatch(row);
             String reason = row.getString(4);
             batch.forEachRow(
                 (tableId, state) -> {
                   for (Edit edit :
-                      page.size() < limit
+                      remainingCount[0] > 0
                           ? Edit.unfoldRow(catalog, tableId, state)
                           : List.<Edit>of()) {
-                    if (skipCount[0]-- <= 0 && page.size() < limit) {
-                      page.add(new Entry(reason, batch.header().requiredVersion(), edit));
+                    if (skipCount[0]-- <= 0 && remainingCount[0] > 0) {
+                      remainingCount[0]--;
+                      consumer.accept(new Entry(reason, batch.header().requiredVersion(), edit));
                     }
                   }
                 });
@@ -110,15 +119,27 @@ public final class Quarantine {
         },
         schema.getVersion());
     PendingUpdates.listUpdates(
-            database, schema.getCatalog(), Math.max(0, skipCount[0]), limit - page.size())
-        .forEach(edit -> page.add(new Entry(PendingUpdates.REASON, schema.getVersion(), edit)));
-    return page;
+            database, schema.getCatalog(), Math.max(0, skipCount[0]), remainingCount[0])
+        .forEach(
+            edit -> consumer.accept(new Entry(PendingUpdates.REASON, schema.getVersion(), edit)));
   }
 
   /** Returns a page of the dropped and then the missed values, by table and key. */
   public List<Entry> listDroppedValues(long offset, int limit) {
+    List<Entry> page = new ArrayList<>();
+    forEachDroppedValue(offset, limit, page::add);
+    return page;
+  }
+
+  /** Returns whether there is a held edit or a dropped value at {@code offset}. */
+  public boolean hasEntryAt(long offset) {
+    return !listHeldEdits(offset, 1).isEmpty() || !listDroppedValues(offset, 1).isEmpty();
+  }
+
+  /** Like {@link #listDroppedValues}, but does not retain the entries. */
+  public void forEachDroppedValue(long offset, int limit, Consumer<Entry> consumer) {
     Catalog catalog = schema.getCatalog();
-    return database.queryList(
+    database.forEachRow(
         "SELECT table_id, row_key, column_id, clock, site_id, value, dropped_version, is_insert, reason FROM"
             + DroppedValues.LISTING_SQL
             + "LIMIT ? OFFSET ?",
@@ -135,10 +156,11 @@ public final class Quarantine {
                   row.getInt(7) > 0 ? timestamp : null,
                   row.getInt(7) < 0 ? timestamp : null,
                   cells);
-          return new Entry(
-              row.getString(8),
-              row.getInt(6),
-              Edit.unfoldRow(catalog, row.getInt(0), state).get(0));
+          consumer.accept(
+              new Entry(
+                  row.getString(8),
+                  row.getInt(6),
+                  Edit.unfoldRow(catalog, row.getInt(0), state).get(0)));
         },
         limit,
         offset);
