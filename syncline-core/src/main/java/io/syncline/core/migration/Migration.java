@@ -4,6 +4,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.WeakInterner;
 import java.util.List;
 
 /**
@@ -20,6 +21,10 @@ public final class Migration {
 
   /** The limit on {@link #encode}. */
   public static final int MAX_ENCODED_BYTES = 1 << 20;
+
+  /** Each connection of a process reads every version. */
+  private static final WeakInterner<Hash, Migration> DECODED_MIGRATIONS =
+      new WeakInterner<>(Migration::getHash);
 
   private final Header header;
   private final List<MigrationStep> steps;
@@ -64,7 +69,8 @@ public final class Migration {
 
   /** Reads what {@link #encode} wrote, or throws {@code MalformedDataException}. */
   public static Migration decode(byte[] encoded) {
-    return MigrationCodec.decodeMigration(encoded.clone());
+    return DECODED_MIGRATIONS.getOrCreateValue(
+        Hash.compute(encoded), () -> MigrationCodec.decodeMigration(encoded.clone()));
   }
 
   public byte[] encode() {

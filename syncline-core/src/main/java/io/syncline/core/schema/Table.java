@@ -6,7 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A replicated table with its permanent id, including its dropped columns. Immutable. */
 public final class Table {
+  /** Each version's catalog has every table, and few of them change. */
+  private static final WeakInterner<List<Object>, Layout> LAYOUTS =
+      new WeakInterner<>(layout -> layout.definition);
+
   private final int id;
+  private final Layout layout;
   private final String name;
   private final List<Column> columns;
   private final List<Column> keyColumns;
@@ -17,7 +22,41 @@ public final class Table {
   private final int createdVersion;
   private final int droppedVersion;
   private final List<UniqueConstraint> uniqueConstraints;
-  private final ColumnLineage lineage;
+
+  /** What follows from the columns and the key alone. */
+  private static final class Layout {
+    final List<Object> definition;
+    final List<Column> columns;
+    final List<Column> keyColumns;
+    final List<Column> cellColumns;
+    final @Nullable Column[] columnsById;
+    final boolean hasAmbiguousKey;
+    final ColumnLineage lineage;
+
+    Layout(List<Column> columns, List<Integer> keyColumnIds) {
+      this.columns = List.copyOf(columns);
+      definition = List.of(this.columns, List.copyOf(keyColumnIds));
+      @Nullable Column[] index = new Column[columns.get(columns.size() - 1).id() + 1];
+      columns.forEach(column -> index[column.id()] = column);
+      columnsById = index;
+      keyColumns =
+          keyColumnIds.stream().map(columnId -> Objects.requireNonNull(index[columnId])).toList();
+      hasAmbiguousKey =
+          keyColumns.stream()
+              .anyMatch(
+                  column ->
+                      column.keyCollation() != Collation.BINARY
+                          || column.affinity() == Affinity.BLOB);
+      cellColumns =
+          columns.stream()
+              .filter(
+                  column ->
+                      !column.isDropped()
+                          && (hasAmbiguousKey || !keyColumnIds.contains(column.id())))
+              .toList();
+      lineage = new ColumnLineage(columns, cellColumns);
+    }
+  }
 
   /** Creates a table without UNIQUE constraints. */
   public Table(
@@ -48,31 +87,19 @@ public final class Table {
     this.id = id;
     this.uniqueConstraints = List.copyOf(uniqueConstraints);
     this.name = name;
-    this.columns = List.copyOf(columns);
+    this.layout =
+        LAYOUTS.getOrCreateValue(
+            List.of(columns, keyColumnIds), () -> new Layout(columns, keyColumnIds));
+    this.columns = layout.columns;
     this.createdVersion = createdVersion;
     this.droppedVersion = droppedVersion;
-    @Nullable Column[] index = new Column[columns.get(columns.size() - 1).id() + 1];
-    columns.forEach(column -> index[column.id()] = column);
-    this.columnsById = index;
-    this.keyColumns =
-        keyColumnIds.stream().map(columnId -> Objects.requireNonNull(index[columnId])).toList();
-    boolean isAmbiguous =
-        keyColumns.stream()
-            .anyMatch(
-                column ->
-                    column.keyCollation() != Collation.BINARY
-                        || column.affinity() == Affinity.BLOB);
-    this.hasAmbiguousKey = isAmbiguous;
+    this.columnsById = layout.columnsById;
+    this.keyColumns = layout.keyColumns;
+    this.hasAmbiguousKey = layout.hasAmbiguousKey;
     this.hasChangedKey =
         keyColumns.stream()
             .anyMatch(column -> column.isWidenedKey() || column.addedVersion() > createdVersion);
-    this.cellColumns =
-        columns.stream()
-            .filter(
-                column ->
-                    !column.isDropped() && (isAmbiguous || !keyColumnIds.contains(column.id())))
-            .toList();
-    this.lineage = new ColumnLineage(columns, cellColumns);
+    this.cellColumns = layout.cellColumns;
   }
 
   public int getId() {
@@ -154,7 +181,7 @@ public final class Table {
 
   /** Returns which columns derive their values from which. */
   public ColumnLineage getLineage() {
-    return lineage;
+    return layout.lineage;
   }
 
   /** Returns the live or dropped column with {@code columnId}. */
