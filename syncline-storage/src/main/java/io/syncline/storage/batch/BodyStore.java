@@ -50,19 +50,22 @@ public final class BodyStore {
   /** Adds parity to the batches of format version 1. One that differs from its hash gets none. */
   static void upgradeBatches(Database database, String tableName) {
     BodyStore bodies = new BodyStore(database);
-    for (long rowid : database.queryList("SELECT rowid FROM " + tableName, row -> row.getLong(0))) {
-      database.forEachRow(
-          "SELECT header, hash, body_id, body_size FROM " + tableName + " WHERE rowid = ?",
-          row -> {
-            if (bodies.upgradeBody(row.getLong(2), row.getBytes(0), row.getHash(1))) {
-              database.execute(
-                  "UPDATE " + tableName + " SET header = ? WHERE rowid = ?",
-                  describeBatch(row.getBytes(0), row.getHash(1), row.getLong(2), row.getLong(3)),
-                  rowid);
-            }
-          },
-          rowid);
-    }
+    HeldBatches.forEachRowid(
+        database,
+        tableName,
+        rowid ->
+            database.forEachRow(
+                "SELECT header, hash, body_id, body_size FROM " + tableName + " WHERE rowid = ?",
+                row -> {
+                  if (bodies.upgradeBody(row.getLong(2), row.getBytes(0), row.getHash(1))) {
+                    database.execute(
+                        "UPDATE " + tableName + " SET header = ? WHERE rowid = ?",
+                        describeBatch(
+                            row.getBytes(0), row.getHash(1), row.getLong(2), row.getLong(3)),
+                        rowid);
+                  }
+                },
+                rowid));
   }
 
   private boolean upgradeBody(long bodyId, byte[] header, Hash hash) {

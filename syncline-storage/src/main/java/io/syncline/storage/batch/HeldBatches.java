@@ -10,6 +10,8 @@ import io.syncline.storage.sqlite.Metadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Stores received batches that cannot apply yet, as they arrived.
@@ -101,12 +103,13 @@ public final class HeldBatches {
         ALTER TABLE _syncline_held ADD min_clock INTEGER NOT NULL DEFAULT 0;
         ALTER TABLE _syncline_held ADD history_state INTEGER NOT NULL DEFAULT 0;
         CREATE INDEX _syncline_held_history ON _syncline_held(history_state) WHERE history_state""");
-    for (Batch batch : new HeldBatches(database).listBatches()) {
-      database.execute(
-          "UPDATE _syncline_held SET min_clock = ? WHERE hash = ?",
-          batch.header().minClock(),
-          batch.hash());
-    }
+    new HeldBatches(database)
+        .forEachBatch(
+            batch ->
+                database.execute(
+                    "UPDATE _syncline_held SET min_clock = ? WHERE hash = ?",
+                    batch.header().minClock(),
+                    batch.hash()));
   }
 
   /** Returns the query of the groups without parameters, for a view. */
@@ -204,6 +207,30 @@ public final class HeldBatches {
     return database.queryList(SELECT + "ORDER BY site_id, max_clock", bodies::mapBatch);
   }
 
+  /** Passes each batch in insertion order. {@code consumer} may update or release held batches. */
+  public void forEachBatch(Consumer<Batch> consumer) {
+    forEachRowid(
+        database,
+        "_syncline_held",
+        rowid ->
+            database
+                .queryFirst(SELECT + "WHERE rowid = ?", bodies::mapBatch, rowid)
+                .ifPresent(consumer));
+  }
+
+  /**
+   * Passes the rowids of {@code tableName} in ascending order. {@code consumer} may write to the
+   * table.
+   */
+  static void forEachRowid(Database database, String tableName, LongConsumer consumer) {
+    String sql = "SELECT min(rowid) FROM " + tableName + " WHERE rowid > ?";
+    for (long rowid = database.queryLong(sql, 0);
+        rowid != 0;
+        rowid = database.queryLong(sql, rowid)) {
+      consumer.accept(rowid);
+    }
+  }
+
   /** Returns whether the batch is held, and the site has the row clocks that merging it needs. */
   public boolean isHeldWithHistory(Hash hash) {
     return database.queryLong(
@@ -219,6 +246,15 @@ public final class HeldBatches {
         schemaVersion,
         database.readSchemaCookie(),
         limit);
+  }
+
+  /** Returns the number of edits in all batches of {@link #listBatchesAwaitingHistory}. */
+  public long countEditsAwaitingHistory(int schemaVersion) {
+    return database.queryLong(
+        formatChainQuery("sum(edit_count)") + " WHERE " + NEEDS_HISTORY_SQL,
+        schemaVersion,
+        database.readSchemaCookie(),
+        Integer.MAX_VALUE);
   }
 
   /** Returns the batches whose predecessor is not held. */

@@ -37,7 +37,7 @@ public record EditBounds(Map<Integer, Long> minClocksBySiteId) {
    */
   public static EditBounds ofHeldBatches(Database replica) {
     EditBounds bounds = new EditBounds(Map.of());
-    new HeldBatches(replica).listBatches().forEach(batch -> bounds.addBatch(batch.getEncoded()));
+    new HeldBatches(replica).forEachBatch(batch -> bounds.addBatch(batch.getEncoded()));
     return bounds;
   }
 

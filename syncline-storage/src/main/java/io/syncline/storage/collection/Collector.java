@@ -157,11 +157,7 @@ public final class Collector {
   public long releaseLateBatches() {
     return database.callInTransaction(
         () -> {
-          long editCount =
-              new HeldBatches(database)
-                  .listBatchesAwaitingHistory(schema.getVersion(), Integer.MAX_VALUE).stream()
-                      .mapToLong(batch -> batch.header().editCount())
-                      .sum();
+          long editCount = new HeldBatches(database).countEditsAwaitingHistory(schema.getVersion());
           if (editCount > 0) { // The least horizon that keeps the cut, which snapshots still need.
             moveHorizon(new Horizon(Timestamp.toClock(1), 0), Horizon.readHorizon(database));
           }

@@ -96,7 +96,7 @@ final class RemovedEdits {
 
   private void reportUnloggedWrites() {
     replica.getSealedBatches().listBatches(0, Integer.MAX_VALUE).forEach(this::recordBatch);
-    new HeldBatches(snapshot).listBatches().forEach(this::recordBatch);
+    new HeldBatches(snapshot).forEachBatch(this::recordBatch);
     // An interrupted rebuild has reported these, and then deleted them from the log.
     unverified.listBatches().stream()
         .filter(batch -> !UnverifiedBatches.isReconstructed(batch))
