@@ -2,13 +2,21 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.integrity.ContentScanner;
 import io.syncline.storage.integrity.ScanPosition;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.ValueSpool;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +36,8 @@ class LargeValueTest {
                   ", ", "CREATE TABLE inspection(id INTEGER PRIMARY KEY, state, ", ")"));
 
   @ParameterizedTest
-  @ValueSource(strings = {"values", "indexEntries", "storedRows", "columns"})
+  @ValueSource(
+      strings = {"values", "indexEntries", "storedRows", "columns", "deletedRow", "shadowedRow"})
   void sealsAndMergesTransactionLargerThanTheHeap(String scenario, @TempDir Path directory)
       throws Exception {
     Process process =
@@ -54,6 +63,9 @@ class LargeValueTest {
         case "values" -> mergeLargeValues(fleet);
         case "indexEntries" -> updateLongIndexEntries(fleet);
         case "storedRows" -> updateLargeStoredRow(fleet);
+        case "deletedRow" -> updateLargeDeletedRow(fleet);
+        case "shadowedRow" -> mergeIntoLargeShadowedRow(fleet);
+
         default -> scanLargeRow(fleet);
       }
     }
@@ -97,6 +109,44 @@ class LargeValueTest {
       mergeSql(fleet, author, receiver, formatVideoUpdate(index));
     }
     mergeSql(fleet, author, receiver, "UPDATE inspection SET state = 1");
+    assertThat(receiver.computeDigest().tables()).isEqualTo(author.computeDigest().tables());
+  }
+
+  private static void updateLargeDeletedRow(ReplicaFixture fleet) {
+    fleet.publishMigration(INSPECTION_SQL);
+    Replica author = fleet.createReplica();
+    Replica receiver = fleet.createReplica();
+    mergeSql(fleet, author, receiver, "INSERT INTO inspection(id) VALUES (0), (1), (2)");
+    Batch deletion = fleet.commitBatch(receiver, "DELETE FROM inspection WHERE id = 1");
+    receiver.mergeBatches(
+        IntStream.range(0, VIDEO_COUNT)
+            .mapToObj(index -> fleet.commitBatch(author, formatVideoUpdate(index)))
+            .toList(),
+        Map.of());
+    author.mergeBatches(List.of(deletion), Map.of());
+
+    Table table = author.getSchema().getCatalog().getLiveTables().get(0);
+    RowKey key = RowKey.of(table, List.of(Value.ofInteger(1)));
+    RowState clock =
+        Objects.requireNonNull(new RowClocks(receiver.getDatabase()).findClock(table, key));
+    assertThat(ValueSpool.countValueBytes(clock)).isEqualTo(VIDEO_COUNT * 10_000_000L);
+    assertThat(clock.equals(new RowClocks(author.getDatabase()).findClock(table, key))).isTrue();
+    assertThat(receiver.computeDigest().tables()).isEqualTo(author.computeDigest().tables());
+  }
+
+  private static void mergeIntoLargeShadowedRow(ReplicaFixture fleet) {
+    fleet.publishMigration(INSPECTION_SQL);
+    Replica author = fleet.createReplica();
+    Replica receiver = fleet.createReplica();
+    mergeSql(fleet, author, receiver, "INSERT INTO inspection(id) VALUES (1)");
+    for (int index = 0; index < VIDEO_COUNT; index++) {
+      fleet.executeSql(receiver, formatVideoUpdate(index));
+    }
+    mergeSql(fleet, author, receiver, "UPDATE inspection SET state = 7");
+    receiver.sealEdits();
+    author.mergeBatches(receiver.getSealedBatches().listBatches(0, VIDEO_COUNT), Map.of());
+
+    assertThat(receiver.getDatabase().queryLong("SELECT state FROM inspection")).isEqualTo(7);
     assertThat(receiver.computeDigest().tables()).isEqualTo(author.computeDigest().tables());
   }
 

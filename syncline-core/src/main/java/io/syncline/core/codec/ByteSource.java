@@ -1,7 +1,12 @@
 package io.syncline.core.codec;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** Immutable random-access bytes that need not be in memory. */
 public interface ByteSource {
@@ -53,6 +58,33 @@ public interface ByteSource {
           int restLength = Math.max(0, (int) offset + length - prefix.length);
           System.arraycopy(rest.read(0, restLength), 0, result, length - restLength, restLength);
           return result;
+        });
+  }
+
+  /** Returns a view of consecutive {@code parts}. */
+  static ByteSource concatenate(List<ByteSource> parts) {
+    NavigableMap<Long, ByteSource> partsByOffset = new TreeMap<>();
+    long size = 0;
+    for (ByteSource part : parts) {
+      partsByOffset.put(size, part);
+      size += part.getSize();
+    }
+    return of(
+        size,
+        (offset, length) -> {
+          ByteBuffer result = ByteBuffer.allocate(length);
+          while (result.hasRemaining()) {
+            long position = offset + result.position();
+            Map.Entry<Long, ByteSource> part =
+                Objects.requireNonNull(partsByOffset.floorEntry(position));
+            long start = position - part.getKey();
+            result.put(
+                part.getValue()
+                    .read(
+                        start,
+                        (int) Math.min(result.remaining(), part.getValue().getSize() - start)));
+          }
+          return result.array();
         });
   }
 

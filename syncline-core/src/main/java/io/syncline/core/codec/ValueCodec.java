@@ -5,6 +5,7 @@ import io.syncline.core.value.Value.BytesValue;
 import io.syncline.core.value.Value.IntegerValue;
 import io.syncline.core.value.Value.RealValue;
 import io.syncline.core.value.Value.TextValue;
+import java.util.Optional;
 
 /**
  * Encodes values exactly, into a tag stream, a number stream and a byte stream. The three may be
@@ -48,8 +49,7 @@ public final class ValueCodec {
     } else if (value instanceof RealValue real) {
       writeReal(real.value(), tags, numbers);
     } else if (value instanceof BytesValue content) {
-      tags.writeVarint(
-          BYTES_TAG + 2L * content.getBytes().length + (value instanceof TextValue ? 0 : 1));
+      writeBytesTag(content, tags);
       bytes.writeBytes(content.getBytes());
     } else {
       tags.writeByte(NULL_TAG);
@@ -76,6 +76,25 @@ public final class ValueCodec {
       return Value.ofReal((double) numbers.readSignedVarint() / DECIMAL_SCALES[tag - DECIMAL_TAG]);
     }
     throw new MalformedDataException("unknown valueTag=" + tag);
+  }
+
+  /** Writes the part of {@code value} that precedes its bytes. */
+  public static void writeBytesTag(BytesValue value, ByteWriter tags) {
+    tags.writeVarint(BYTES_TAG + 2L * value.getByteCount() + (value instanceof TextValue ? 0 : 1));
+  }
+
+  /** The type and the length of text or a blob. */
+  public record BytesTag(boolean isText, int byteCount) {}
+
+  /**
+   * Consumes the next tag if it is that of at least {@code minByteCount} bytes of text or a blob.
+   */
+  public static Optional<BytesTag> tryReadBytesTag(ByteReader tags, int minByteCount) {
+    if (tags.createCopy().readInt("valueTag") < BYTES_TAG + 2 * minByteCount) {
+      return Optional.empty();
+    }
+    int tag = tags.readInt("valueTag");
+    return Optional.of(new BytesTag(tag % 2 == 0, (tag - BYTES_TAG) / 2));
   }
 
   private static void writeReal(double value, ByteWriter tags, ByteWriter numbers) {

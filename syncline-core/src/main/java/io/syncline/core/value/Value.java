@@ -3,6 +3,8 @@ package io.syncline.core.value;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,11 @@ public sealed interface Value extends Comparable<Value> {
     return new BlobValue(bytes);
   }
 
+  /** Returns text or a blob that is not on the heap. Each use of its bytes calls {@code loader}. */
+  static Value ofExternalBytes(boolean isText, int byteCount, Supplier<byte[]> loader) {
+    return isText ? new TextValue(byteCount, loader) : new BlobValue(byteCount, loader);
+  }
+
   StorageClass getStorageClass();
 
   /** Returns null, a Long, a Double, a String (invalid UTF-8 replaced) or a byte array. */
@@ -42,7 +49,7 @@ public sealed interface Value extends Comparable<Value> {
 
   /** Returns the approximate size of the payload. */
   default int getByteCount() {
-    return this instanceof BytesValue value ? value.getBytes().length : Long.BYTES;
+    return Long.BYTES;
   }
 
   /** Orders by storage class, then by number or by unsigned bytes; -0.0 precedes 0.0. */
@@ -125,19 +132,37 @@ public sealed interface Value extends Comparable<Value> {
 
   /** Text or a blob. */
   abstract sealed class BytesValue implements Value {
-    private final byte[] bytes;
+    private final byte @Nullable [] bytes;
+    private final @Nullable Supplier<byte[]> loader;
+    private final int byteCount;
 
     BytesValue(byte[] bytes) {
       this.bytes = bytes;
+      loader = null;
+      byteCount = bytes.length;
+    }
+
+    BytesValue(int byteCount, Supplier<byte[]> loader) {
+      bytes = null;
+      this.loader = loader;
+      this.byteCount = byteCount;
     }
 
     public final byte[] getBytes() {
-      return bytes;
+      return bytes != null ? bytes : Objects.requireNonNull(loader).get();
+    }
+
+    @Override
+    public final int getByteCount() {
+      return byteCount;
     }
 
     @Override
     public final boolean equals(@Nullable Object other) {
-      return other instanceof BytesValue value && compareTo(value) == 0;
+      return this == other
+          || (other instanceof BytesValue value
+              && byteCount == value.byteCount
+              && compareTo(value) == 0);
     }
 
     @Override
@@ -150,6 +175,10 @@ public sealed interface Value extends Comparable<Value> {
   final class TextValue extends BytesValue {
     private TextValue(byte[] bytes) {
       super(bytes);
+    }
+
+    private TextValue(int byteCount, Supplier<byte[]> loader) {
+      super(byteCount, loader);
     }
 
     @Override
@@ -172,6 +201,10 @@ public sealed interface Value extends Comparable<Value> {
   final class BlobValue extends BytesValue {
     private BlobValue(byte[] bytes) {
       super(bytes);
+    }
+
+    private BlobValue(int byteCount, Supplier<byte[]> loader) {
+      super(byteCount, loader);
     }
 
     @Override

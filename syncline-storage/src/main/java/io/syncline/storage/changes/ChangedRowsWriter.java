@@ -43,6 +43,7 @@ public final class ChangedRowsWriter {
   private final Clock clock;
   private final Consumer<byte[]> sink;
   private final AtomicInteger nextTableIndex = new AtomicInteger();
+  private final Object largePartLock = new Object();
 
   public ChangedRowsWriter(
       Path snapshotFile, EditBounds bounds, Clock clock, Consumer<byte[]> sink) {
@@ -115,10 +116,22 @@ public final class ChangedRowsWriter {
                 if (bounds.selectsRow(rowClock)) {
                   RowState row =
                       SnapshotRows.readEdits(rows, table, rowClock, /* keepsHiddenCells= */ true);
+                  if (!BatchBuilder.fitsChunk(row)) {
+                    throw new SynclineException(
+                        "a changed row of table "
+                            + table.getName()
+                            + " exceeds the size of a chunk");
+                  }
                   part.add(row);
                   heapByteCount[0] += row.estimateHeapBytes();
                 }
-                if (heapByteCount[0] >= PART_HEAP_BYTES) {
+                if (heapByteCount[0] >= PART_HEAP_BYTES + FRAGMENT_BYTES) {
+                  // Encoding a large row takes several copies of it.
+                  synchronized (largePartLock) {
+                    writePart(schema, table, part);
+                  }
+                  heapByteCount[0] = 0;
+                } else if (heapByteCount[0] >= PART_HEAP_BYTES) {
                   writePart(schema, table, part);
                   heapByteCount[0] = 0;
                 }

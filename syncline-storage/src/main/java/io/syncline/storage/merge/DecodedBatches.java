@@ -36,6 +36,7 @@ final class DecodedBatches implements AutoCloseable {
 
   private final SpillBuffer buffer;
   private final Executor executor;
+  private final Path spillDirectory;
   private final long maxHeapBytes;
   private final SortedMap<Integer, TableInput> inputsByTableId = new TreeMap<>();
   private final IdentityHashMap<Batch, Integer> indexesByBatch = new IdentityHashMap<>();
@@ -59,6 +60,7 @@ final class DecodedBatches implements AutoCloseable {
   DecodedBatches(Executor executor, Path spillDirectory, long maxHeapBytes) {
     buffer = new SpillBuffer(spillDirectory, maxHeapBytes);
     this.executor = executor;
+    this.spillDirectory = spillDirectory;
     this.maxHeapBytes = maxHeapBytes;
   }
 
@@ -147,7 +149,8 @@ final class DecodedBatches implements AutoCloseable {
     blocks.forEach(
         (tableId, block) ->
             inputsByTableId
-                .computeIfAbsent(tableId, unused -> new TableInput(tableId, selectedIndexes))
+                .computeIfAbsent(
+                    tableId, unused -> new TableInput(tableId, selectedIndexes, spillDirectory))
                 .addBlock(block, buffer));
   }
 

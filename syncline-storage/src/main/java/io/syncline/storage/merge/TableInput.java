@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.SpillBuffer;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,12 +16,14 @@ import java.util.function.Consumer;
  */
 final class TableInput {
   private final int tableId;
+  private final Path spillDirectory;
   private final BitSet selectedBatchIndexes;
   private final Deque<SpillBuffer.Block> blocks = new ArrayDeque<>();
   private long rowCount;
   private long byteCount;
 
-  TableInput(int tableId, BitSet selectedBatchIndexes) {
+  TableInput(int tableId, BitSet selectedBatchIndexes, Path spillDirectory) {
+    this.spillDirectory = spillDirectory;
     this.selectedBatchIndexes = selectedBatchIndexes;
     this.tableId = tableId;
   }
@@ -50,7 +53,7 @@ final class TableInput {
    */
   void foldRows(Table table, long maxPassBytes, Consumer<TableChanges> consumer) {
     while (!blocks.isEmpty()) {
-      TableReducer reducer = new TableReducer(table, takeBlocks(maxPassBytes));
+      TableReducer reducer = new TableReducer(table, takeBlocks(maxPassBytes), spillDirectory);
       while (reducer.hasRows()) {
         consumer.accept(reducer.foldNextBlock());
       }
@@ -62,7 +65,8 @@ final class TableInput {
     for (SpillBuffer.Block block : blocks) {
       byte[] bytes = block.openRange(0, block.getSize()).readBytes(block.getSize());
       TableReducer reducer =
-          new TableReducer(table, List.of(new SectionBlock.Reader(bytes, selectedBatchIndexes)));
+          new TableReducer(
+              table, List.of(new SectionBlock.Reader(bytes, selectedBatchIndexes)), spillDirectory);
       while (reducer.hasRows()) {
         if (reducer.foldNextBlock().rows().stream()
             .anyMatch(row -> row.deleteTime() != null && !row.isVisible())) {

@@ -3,6 +3,8 @@ package io.syncline.storage.merge;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
+import io.syncline.storage.row.ValueSpool;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -17,6 +19,7 @@ final class TableReducer {
   private static final long MAX_BLOCK_BYTES = 128 << 10;
 
   private final Table table;
+  private final Path spillDirectory;
   private final PriorityQueue<Cursor> cursors = new PriorityQueue<>();
 
   private abstract class Cursor implements Comparable<Cursor> {
@@ -74,7 +77,8 @@ final class TableReducer {
     }
   }
 
-  TableReducer(Table table, List<SectionBlock.Reader> blocks) {
+  TableReducer(Table table, List<SectionBlock.Reader> blocks, Path spillDirectory) {
+    this.spillDirectory = spillDirectory;
     this.table = table;
     blocks.forEach(block -> new BlockCursor(block).queueAt(block.readFirstKey()));
   }
@@ -88,9 +92,10 @@ final class TableReducer {
     TableChanges changes = new TableChanges(table);
     RowKey previousKey = RowKey.MINIMUM;
     long byteCount = 0;
+    ValueSpool spool = new ValueSpool(spillDirectory);
     while (hasRows()
         && (byteCount < MAX_BLOCK_BYTES || cursors.element().key.equals(previousKey))) {
-      RowState row = cursors.remove().takeRow();
+      RowState row = spool.addValues(cursors.remove().takeRow());
       previousKey = row.key();
       changes.addChange(row);
       byteCount += row.estimateHeapBytes();

@@ -1,12 +1,16 @@
 package io.syncline.storage.row;
 
 import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The format of the nodes of a {@link ClockRun}. Per entry, in key order: the length of the prefix
@@ -26,9 +30,9 @@ final class ClockBlock {
     return length >= 0 && ByteBuffer.wrap(block).getInt(length) == computeChecksum(block, length);
   }
 
-  static Reader openReader(byte[] block) {
+  static Reader openReader(StoredBlock block) {
     Reader reader = new Reader();
-    reader.openBlock(block, block.length - CHECKSUM_BYTES);
+    reader.openBlock(block);
     return reader;
   }
 
@@ -47,10 +51,24 @@ final class ClockBlock {
     private byte[] key = new byte[32];
     private int keyLength;
     private int sharedLength;
+    private @Nullable ByteSource largeRecord;
+
+    /** Moves before the first entry. */
+    void openBlock(StoredBlock stored) {
+      byte[] bytes = stored.bytes();
+      if (stored.largeRecord() != null) {
+        Writer keyEntry = new Writer();
+        keyEntry.appendEntry(bytes, bytes.length, bytes, 0, 0);
+        bytes = keyEntry.finishBlock();
+      }
+      openBlock(bytes, bytes.length - CHECKSUM_BYTES);
+      largeRecord = stored.largeRecord();
+    }
 
     /** Moves before the first of the entries, which end at {@code entriesLength}. */
     void openBlock(byte[] newBlock, int entriesLength) {
       block = newBlock;
+      largeRecord = null;
       limit = entriesLength;
       position = 0;
       keyLength = 0;
@@ -112,9 +130,10 @@ final class ClockBlock {
     }
 
     boolean isRecordEmpty() {
-      return recordStart == position;
+      return recordStart == position && largeRecord == null;
     }
 
+    /** Returns true for every large record. */
     boolean containsBytes(byte[] pattern) {
       for (int start = recordStart; start + pattern.length <= position; start++) {
         if (block[start] == pattern[0]
@@ -122,15 +141,32 @@ final class ClockBlock {
           return true;
         }
       }
-      return false;
+      return largeRecord != null;
+    }
+
+    /** Returns the first byte of the record. */
+    int peekRecordByte() {
+      return largeRecord == null ? openRecord().peekByte() : largeRecord.read(0, 1)[0] & 0xFF;
+    }
+
+    RowState readClock(Table table, RowKey rowKey) {
+      return largeRecord == null
+          ? RowClockCodec.readRecord(table, rowKey, openRecord())
+          : RowClockCodec.readLargeRecord(table, rowKey, largeRecord);
     }
 
     ByteReader openRecord() {
-      return new ByteReader(block, recordStart, position);
+      return largeRecord != null
+          ? new ByteReader(largeRecord.readAll())
+          : new ByteReader(block, recordStart, position);
     }
 
     void copyEntry(ClockRunWriter writer) {
-      writer.appendEntry(key, keyLength, block, recordStart, position - recordStart);
+      if (largeRecord == null) {
+        writer.appendEntry(key, keyLength, block, recordStart, position - recordStart);
+      } else {
+        writer.appendEntry(Arrays.copyOf(key, keyLength), largeRecord);
+      }
     }
 
     /** Omits the bounds checks of {@link ByteReader}, because the block has a checksum. */

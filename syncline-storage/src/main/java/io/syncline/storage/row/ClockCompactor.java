@@ -93,8 +93,8 @@ final class ClockCompactor {
             inputs,
             RowKey.MINIMUM,
             blockId -> {
-              byte[] block = table.readBlock(blockId);
-              readByteCount[0] += block.length;
+              StoredBlock block = table.readBlock(blockId);
+              readByteCount[0] += block.getByteCount();
               return block;
             });
     RowKey lastKey =

@@ -6,7 +6,7 @@ import java.util.function.LongFunction;
 
 /** Reads one {@link ClockRun} in ascending key order, loading each block at most once. */
 final class ClockRunReader {
-  private final LongFunction<byte[]> blockLoader;
+  private final LongFunction<StoredBlock> blockLoader;
 
   /** By height, so the leaf is first. */
   private final ClockBlock.Reader[] levels;
@@ -14,7 +14,7 @@ final class ClockRunReader {
   private final RowKey afterKey;
   private boolean isExhausted;
 
-  ClockRunReader(ClockRun run, LongFunction<byte[]> blockLoader) {
+  ClockRunReader(ClockRun run, LongFunction<StoredBlock> blockLoader) {
     this.blockLoader = blockLoader;
     afterKey = run.afterKey();
     levels = new ClockBlock.Reader[run.height() + 1];
@@ -75,7 +75,6 @@ final class ClockRunReader {
   }
 
   private void loadBlock(int height, long blockId) {
-    byte[] block = blockLoader.apply(blockId);
-    levels[height].openBlock(block, block.length - ClockBlock.CHECKSUM_BYTES);
+    levels[height].openBlock(blockLoader.apply(blockId));
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.storage.row;
 
+import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.RowKey;
 import java.util.Arrays;
@@ -14,13 +15,13 @@ final class ClockRunWriter {
   /** Two blocks fill a 4 KiB page. See journal/row-clocks.md. */
   private static final int MAX_BLOCK_BYTES = 2_020;
 
-  private final ToLongFunction<byte[]> blockSink;
+  private final ToLongFunction<StoredBlock> blockSink;
   private final ClockBlock.Writer[] levels = new ClockBlock.Writer[MAX_HEIGHT + 1];
   private int height;
   private long byteCount;
 
   /** {@code blockSink} stores a block and returns its id. */
-  ClockRunWriter(ToLongFunction<byte[]> blockSink) {
+  ClockRunWriter(ToLongFunction<StoredBlock> blockSink) {
     this.blockSink = blockSink;
     Arrays.setAll(levels, index -> new ClockBlock.Writer());
   }
@@ -41,6 +42,17 @@ final class ClockRunWriter {
   void appendEntry(byte[] key, int keyLength, byte[] record, int recordStart, int recordLength) {
     reserveBytes(0, keyLength + recordLength);
     levels[0].appendEntry(key, keyLength, record, recordStart, recordLength);
+  }
+
+  void appendEntry(byte[] key, ByteSource record) {
+    if (record.getSize() <= StoredBlock.MAX_HEAP_BYTES) {
+      appendEntry(key, key.length, record.readAll(), 0, (int) record.getSize());
+      return;
+    }
+    finishBlock(0);
+    StoredBlock block = new StoredBlock(key, record);
+    byteCount += block.getByteCount();
+    appendChild(1, key, blockSink.applyAsLong(block));
   }
 
   /** Returns the run, or nothing if it has no entry and is finished. */
@@ -71,7 +83,7 @@ final class ClockRunWriter {
 
   private long storeBlock(int level) {
     byteCount += level == 0 ? levels[0].getByteCount() : 0;
-    return blockSink.applyAsLong(levels[level].finishBlock());
+    return blockSink.applyAsLong(new StoredBlock(levels[level].finishBlock(), null));
   }
 
   private void appendChild(int level, byte[] lastKey, long blockId) {

@@ -18,7 +18,7 @@ final class ClockScanner {
   private ClockBlock.@Nullable Reader otherEntry;
 
   /** Starts after {@code afterKey}. {@code runs} has the newest first. */
-  ClockScanner(List<ClockRun> runs, RowKey afterKey, LongFunction<byte[]> blockLoader) {
+  ClockScanner(List<ClockRun> runs, RowKey afterKey, LongFunction<StoredBlock> blockLoader) {
     for (ClockRun run : runs) {
       ClockRunReader reader = new ClockRunReader(run, blockLoader);
       if (reader.seekAfter(afterKey)) {

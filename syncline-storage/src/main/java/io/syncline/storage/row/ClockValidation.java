@@ -81,7 +81,7 @@ final class ClockValidation {
           } else if (height > 0 && key.compareTo(afterKey) > 0) {
             validateBlock(entry.openRecord().readVarint(), height - 1, lowerBound, key);
           } else if (height == 0 && !table.isDropped() && !entry.isRecordEmpty()) {
-            RowClockCodec.readRecord(table, key, entry.openRecord());
+            entry.readClock(table, key);
           }
           lowerBound = key;
         }

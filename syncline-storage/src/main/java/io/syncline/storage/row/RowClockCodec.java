@@ -1,6 +1,7 @@
 package io.syncline.storage.row;
 
 import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
@@ -58,6 +59,11 @@ public final class RowClockCodec {
   private Timestamp time = BASE_TIME;
   private Timestamp replacedTime;
 
+  /** If set, receives the written bytes before each large value, and then that value. */
+  private @Nullable List<ByteSource> parts;
+
+  private @Nullable LargeRecordReader largeReader;
+
   private RowClockCodec(boolean hasReplacedTimes) {
     this.hasReplacedTimes = hasReplacedTimes;
     replacedTime = selectReplacedTime(Timestamp.ZERO);
@@ -74,8 +80,42 @@ public final class RowClockCodec {
   }
 
   /** Packs {@code row} with the values that it has, and without replaced times. */
+  static ByteSource encodeShortRecord(Table table, RowState row) {
+    return new RowClockCodec(false).encodeParts(table, row, true);
+  }
+
   static void writeShortRecord(Table table, RowState row, ByteWriter writer) {
-    writeRecord(new RowClockCodec(false), table, row, true, writer);
+    writer.writeBytes(encodeShortRecord(table, row).readAll());
+  }
+
+  /** Returns what {@code writeRecord} writes, without copying large values. */
+  static ByteSource encodeRecord(Table table, RowState row, boolean hasValues) {
+    return new RowClockCodec(true).encodeParts(table, row, hasValues);
+  }
+
+  private ByteSource encodeParts(Table table, RowState row, boolean hasValues) {
+    List<ByteSource> sources = new ArrayList<>();
+    parts = sources;
+    ByteWriter writer = new ByteWriter();
+    writeRecord(this, table, row, hasValues, writer);
+    sources.add(ByteSource.of(writer.toByteArray()));
+    return sources.size() == 1 ? sources.get(0) : ByteSource.concatenate(sources);
+  }
+
+  private void writeValue(Value value, ByteWriter writer) {
+    if (parts != null
+        && value instanceof Value.BytesValue content
+        && value.getByteCount() >= ValueSpool.MIN_EXTERNAL_BYTES) {
+      ValueCodec.writeBytesTag(content, writer);
+      parts.add(ByteSource.of(writer.toByteArray()));
+      writer.clear();
+      parts.add(
+          ByteSource.of(
+              value.getByteCount(),
+              (offset, length) -> ByteSource.of(content.getBytes()).read(offset, length)));
+    } else {
+      ValueCodec.writeValue(value, writer);
+    }
   }
 
   static boolean isShortRecord(ByteReader reader) {
@@ -99,7 +139,7 @@ public final class RowClockCodec {
         codec.writeGroupHeader(
             first, first.columnId() - nextColumnId, end - start, isStored, writer);
         for (int index = start; isStored && index < end; index++) {
-          ValueCodec.writeValue(cells.get(index).requireValue(), writer);
+          codec.writeValue(cells.get(index).requireValue(), writer);
         }
         nextColumnId = first.columnId() + end - start;
       }
@@ -111,8 +151,22 @@ public final class RowClockCodec {
     if (reader.peekByte() < IS_VERSION_2) {
       return new RowClockCodecVersion1(reader).readRecord(table, key);
     }
+    return readVersion2Record(table, key, reader, null);
+  }
+
+  /** Like {@link #readRecord}, but large values remain views of {@code record}. */
+  static RowState readLargeRecord(Table table, RowKey key, ByteSource record) {
+    LargeRecordReader reader = new LargeRecordReader(record);
+    return reader.getWindow().peekByte() < IS_VERSION_2
+        ? readRecord(table, key, new ByteReader(record.readAll()))
+        : readVersion2Record(table, key, reader.getWindow(), reader);
+  }
+
+  private static RowState readVersion2Record(
+      Table table, RowKey key, ByteReader reader, @Nullable LargeRecordReader largeReader) {
     int flags = reader.readByte();
     RowClockCodec codec = new RowClockCodec((flags & OMITS_REPLACED_TIMES) == 0);
+    codec.largeReader = largeReader;
     Timestamp deleteTime =
         (flags & HAS_DELETE) != 0 ? TimestampCodec.readTimestamp(BASE_TIME, reader) : null;
     DeletedRow deletedRow =
@@ -131,6 +185,7 @@ public final class RowClockCodec {
     List<Cell> cells = new ArrayList<>();
     for (int nextColumnId = 1; reader.hasRemaining(); ) {
       nextColumnId = codec.readGroup(table, nextColumnId, reader, cells);
+      reader = largeReader == null ? reader : largeReader.getWindow();
     }
     return new RowState(
         key, codec.insertTime, deleteTime, cells, codec.insertReplacedTime, deletedRow);
@@ -141,7 +196,7 @@ public final class RowClockCodec {
    * siteIdBytes}.
    */
   static boolean mayHaveAuthor(ClockBlock.Reader entry, byte[] siteIdBytes) {
-    return entry.containsBytes(siteIdBytes) || entry.openRecord().peekByte() < IS_VERSION_2;
+    return entry.containsBytes(siteIdBytes) || entry.peekRecordByte() < IS_VERSION_2;
   }
 
   /** Returns whether a row clock keeps the cells of {@code columnId}. */
@@ -235,6 +290,10 @@ public final class RowClockCodec {
     return cell.timestamp().equals(time) ? PREVIOUS_TIMES : NEW_TIME;
   }
 
+  private Value readValue(ByteReader reader) {
+    return largeReader == null ? ValueCodec.readValue(reader) : largeReader.readValue();
+  }
+
   /** Adds a group to {@code cells}, and returns the column id that follows it. */
   private int readGroup(Table table, int nextColumnId, ByteReader reader, List<Cell> cells) {
     int header = reader.readInt("groupHeader");
@@ -251,7 +310,7 @@ public final class RowClockCodec {
     Timestamp cellTime = timeSource == INSERT_TIMES ? Objects.requireNonNull(insertTime) : time;
     Timestamp cellReplacedTime = timeSource == INSERT_TIMES ? insertReplacedTime : replacedTime;
     for (int columnId = firstColumnId; columnId < firstColumnId + cellCount; columnId++) {
-      Value value = (header & HAS_VALUES) != 0 ? ValueCodec.readValue(reader) : null;
+      Value value = (header & HAS_VALUES) != 0 ? readValue(reader) : null;
       if (hasClock(table, columnId)) {
         cells.add(new Cell(columnId, cellTime, value, cellReplacedTime));
       }

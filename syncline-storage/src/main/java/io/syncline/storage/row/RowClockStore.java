@@ -126,7 +126,8 @@ public final class RowClockStore {
       new ClockScanner(
               runs.getRuns(),
               RowKey.MINIMUM,
-              blockId -> validation.isCorrupt(blockId) ? ClockBlock.EMPTY : runs.readBlock(blockId))
+              blockId ->
+                  validation.isCorrupt(blockId) ? StoredBlock.EMPTY : runs.readBlock(blockId))
           .copyClocks(writer, ClockBlock.Reader::copyEntry);
       runs.getRuns().clear();
       runs.addRun(writer);

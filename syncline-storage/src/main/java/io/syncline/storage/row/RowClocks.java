@@ -100,8 +100,7 @@ public final class RowClocks {
     while (entry != null
         && (entry.isRecordEmpty()
             || !filter.test(entry)
-            || visitor.test(
-                RowClockCodec.readRecord(table, entry.copyKey(), entry.openRecord())))) {
+            || visitor.test(entry.readClock(table, entry.copyKey())))) {
       entry = scanner.readEntry();
     }
   }
@@ -210,9 +209,7 @@ public final class RowClocks {
         }
         if (reader.seekKey(key)) {
           ClockBlock.Reader entry = reader.getEntry();
-          return entry.isRecordEmpty()
-              ? null
-              : RowClockCodec.readRecord(table, key, entry.openRecord());
+          return entry.isRecordEmpty() ? null : entry.readClock(table, key);
         }
       }
       return null;
@@ -228,6 +225,11 @@ public final class RowClocks {
      * @param hasValues whether to store the values of live columns too
      */
     public void putClock(RowState row, boolean hasValues) {
+      if (ValueSpool.countValueBytes(row) > StoredBlock.MAX_HEAP_BYTES) {
+        startEntry(row.key())
+            .appendEntry(row.key().getBytes(), RowClockCodec.encodeRecord(table, row, hasValues));
+        return;
+      }
       record.clear();
       RowClockCodec.writeRecord(table, row, hasValues, record);
       appendRecord(row.key());
@@ -249,8 +251,8 @@ public final class RowClocks {
       }
     }
 
-    private long retainBlock(byte[] block) {
-      if (retainedByteCount.addAndGet(block.length) > maxRetainedByteCount) {
+    private long retainBlock(StoredBlock block) {
+      if (retainedByteCount.addAndGet(block.getByteCount()) > maxRetainedByteCount) {
         throw new PlanTooLargeException(
             "the planned row clocks exceed " + maxRetainedByteCount + " bytes");
       }
@@ -258,6 +260,12 @@ public final class RowClocks {
     }
 
     private void appendRecord(RowKey key) {
+      startEntry(key)
+          .appendEntry(
+              key.getBytes(), key.getBytes().length, record.toByteArray(), 0, record.getSize());
+    }
+
+    private ClockRunWriter startEntry(RowKey key) {
       if (key.compareTo(lastWrittenKey) <= 0) {
         throw new IllegalStateException("row clocks do not ascend in tableId=" + table.getId());
       }
@@ -265,8 +273,7 @@ public final class RowClocks {
       if (writer == null) {
         writer = canFlush ? createFlushingWriter(runs) : new ClockRunWriter(this::retainBlock);
       }
-      writer.appendEntry(
-          key.getBytes(), key.getBytes().length, record.toByteArray(), 0, record.getSize());
+      return writer;
     }
   }
 }

@@ -80,7 +80,10 @@ public final class TableRows implements AutoCloseable {
       return null;
     }
     List<Value> values =
-        IntStream.rangeClosed(1, table.getCellColumns().size()).mapToObj(select::getValue).toList();
+        IntStream.rangeClosed(1, table.getCellColumns().size())
+            .mapToObj(select::getValue)
+            .map(new ValueSpool(database)::addValue)
+            .toList();
     select.reset();
     return values;
   }

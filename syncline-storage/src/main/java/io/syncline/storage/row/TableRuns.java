@@ -1,5 +1,6 @@
 package io.syncline.storage.row;
 
+import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.util.Text;
@@ -10,7 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +31,9 @@ final class TableRuns {
   private final AtomicLong lastBlockId;
 
   /** Passed to a writer, but perhaps not readable from the database. */
-  private final Map<Long, byte[]> writtenBlocks = new HashMap<>();
+  private final Map<Long, StoredBlock> writtenBlocks = new HashMap<>();
 
-  private final Map<Long, byte[]> newBlocks = new LinkedHashMap<>();
+  private final Map<Long, StoredBlock> newBlocks = new LinkedHashMap<>();
   private final List<Long> deletedBlockIds = new ArrayList<>();
   private final List<ClockRun> runs;
   private List<ClockRun> storedRuns;
@@ -83,22 +87,49 @@ final class TableRuns {
     runs.addAll(0, writer.finishRun(runs.isEmpty() ? 0 : (runs.get(0).runId() | 1) + 1));
   }
 
-  /** Returns the block without checking it; a missing one has no bytes. */
-  byte[] readUncheckedBlock(long blockId) {
-    byte[] block = newBlocks.getOrDefault(blockId, writtenBlocks.get(blockId));
+  /** Returns null if the block is corrupt or missing. */
+  private @Nullable StoredBlock findBlock(long blockId) {
+    StoredBlock block = newBlocks.getOrDefault(blockId, writtenBlocks.get(blockId));
     return block != null
         ? block
         : database
             .queryFirst(
-                "SELECT block FROM _syncline_clock_block WHERE block_id = ?",
-                row -> row.getBytes(0),
+                "SELECT length(block), iif(length(block) > ?, NULL, block) FROM _syncline_clock_block WHERE block_id = ?",
+                row ->
+                    Optional.ofNullable(
+                        row.getLong(0) > StoredBlock.MAX_HEAP_BYTES
+                            ? StoredBlock.decodeLargeBlock(spillBlock(blockId, row.getLong(0)))
+                            : StoredBlock.decodeBlock(row.getBytes(1))),
+                StoredBlock.MAX_HEAP_BYTES,
                 blockId)
-            .orElseGet(() -> new byte[0]);
+            .flatMap(found -> found)
+            .orElse(null);
   }
 
-  byte[] readBlock(long blockId) {
-    byte[] block = readUncheckedBlock(blockId);
-    if (!ClockBlock.isIntact(block)) {
+  /** Copies a block to a temporary file. With one query for all parts, SQLite reads it once. */
+  private ByteSource spillBlock(long blockId, long byteCount) {
+    List<String> expressions = new ArrayList<>();
+    for (long start = 0; start < byteCount; start += StoredBlock.MAX_HEAP_BYTES) {
+      expressions.add(Text.format("substr(block, %d, %d)", start + 1, StoredBlock.MAX_HEAP_BYTES));
+    }
+    ValueSpool spool = new ValueSpool(database);
+    return database
+        .queryFirst(
+            "SELECT "
+                + String.join(", ", expressions)
+                + " FROM _syncline_clock_block WHERE block_id = ?",
+            row ->
+                ByteSource.concatenate(
+                    IntStream.range(0, expressions.size())
+                        .mapToObj(index -> spool.spillBytes(row.getBytes(index)))
+                        .toList()),
+            blockId)
+        .orElseThrow();
+  }
+
+  StoredBlock readBlock(long blockId) {
+    StoredBlock block = findBlock(blockId);
+    if (block == null) {
       throw new MalformedDataException(
           Text.format(
               "row clock blockId=%d of tableId=%d is corrupt or missing", blockId, tableId));
@@ -106,19 +137,18 @@ final class TableRuns {
     return block;
   }
 
-  byte[] readBlockOrEmpty(long blockId) {
-    byte[] block = readUncheckedBlock(blockId);
-    return ClockBlock.isIntact(block) ? block : ClockBlock.EMPTY;
+  StoredBlock readBlockOrEmpty(long blockId) {
+    return Objects.requireNonNullElse(findBlock(blockId), StoredBlock.EMPTY);
   }
 
-  long addBlock(byte[] block) {
+  long addBlock(StoredBlock block) {
     if (lastBlockId.get() < 0) {
       lastBlockId.compareAndSet(
           -1, database.queryLong("SELECT max(block_id) FROM _syncline_clock_block"));
     }
     long blockId = lastBlockId.incrementAndGet();
     newBlocks.put(blockId, block);
-    newByteCount += block.length;
+    newByteCount += block.getByteCount();
     return blockId;
   }
 
@@ -161,7 +191,14 @@ final class TableRuns {
    */
   void writeChanges(InternalRowWriter writer) {
     deletedBlockIds.forEach(blockId -> writer.deleteRow(BLOCK_TABLE, blockId));
-    newBlocks.forEach((blockId, block) -> writer.putRow(BLOCK_TABLE, blockId, block));
+    newBlocks.forEach(
+        (blockId, block) -> {
+          if (block.largeRecord() == null) {
+            writer.putRow(BLOCK_TABLE, blockId, block.bytes());
+          } else {
+            writer.putBlobRow(BLOCK_TABLE, blockId, block.encodeBlock());
+          }
+        });
     for (ClockRun stored : storedRuns) {
       if (runs.stream().noneMatch(run -> run.runId() == stored.runId())) {
         writer.deleteRow(RUN_TABLE, tableId, stored.runId());

@@ -186,13 +186,15 @@ public final class UnsealedRows {
       gapsByTableId.put(table.getId(), new KeyGap(key, nextKey));
       return null;
     }
+    ValueSpool spool = new ValueSpool(database);
     RowState[] edits = {RowState.ofUpdate(key, List.of())};
     database.forEachRow(
         "SELECT record FROM temp._syncline_unsealed WHERE table_id = ? AND row_key = ?",
         row ->
             edits[0] =
                 edits[0].join(
-                    RowClockCodec.readRecord(table, key, new ByteReader(row.getBytes(0)))),
+                    spool.addValues(
+                        RowClockCodec.readRecord(table, key, new ByteReader(row.getBytes(0))))),
         table.getId(),
         key.getBytes());
     return edits[0];

@@ -1,5 +1,6 @@
 package io.syncline.storage.sqlite;
 
+import io.syncline.core.codec.ByteSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,11 @@ public interface InternalRowWriter {
    * @param values one per column, in column order; the table must declare a primary key
    */
   void putRow(String tableName, @Nullable Object... values);
+
+  /** Like {@link #putRow}, for a table of a key and a large blob. */
+  default void putBlobRow(String tableName, long key, ByteSource blob) {
+    putRow(tableName, key, blob.readAll());
+  }
 
   /** Deletes the row whose primary key is {@code keyValues}, if it exists. */
   void deleteRow(String tableName, Object... keyValues);

@@ -1,7 +1,9 @@
 package io.syncline.storage.sqlite;
 
+import io.syncline.core.codec.ByteSource;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes each internal row at once, in the open transaction of a {@link Database}. */
 public final class SqlInternalRowWriter implements InternalRowWriter {
+  private static final int BLOB_PART_BYTES = 16 << 20;
+
   private final Database database;
   private final Map<String, String> putSqlByTable = new HashMap<>();
   private final Map<String, String> deleteSqlByTable = new HashMap<>();
@@ -22,6 +26,26 @@ public final class SqlInternalRowWriter implements InternalRowWriter {
   public void putRow(String tableName, @Nullable Object... values) {
     database.execute(
         putSqlByTable.computeIfAbsent(tableName, name -> formatPut(name, values.length)), values);
+  }
+
+  /** SQLite joins the parts, so only one is on the heap at a time. */
+  @Override
+  public void putBlobRow(String tableName, long key, ByteSource blob) {
+    int partCount = (int) (blob.getSize() / BLOB_PART_BYTES) + 1;
+    try (Statement insert =
+        database.prepare(
+            Text.format(
+                "INSERT OR REPLACE INTO main.%s VALUES (%d, CAST(%s AS BLOB))",
+                tableName, key, String.join(" || ", Collections.nCopies(partCount, "?"))))) {
+      for (int index = 0; index < partCount; index++) {
+        long start = (long) index * BLOB_PART_BYTES;
+        insert.bindValue(
+            index + 1,
+            Value.ofBlob(
+                blob.read(start, (int) Math.min(BLOB_PART_BYTES, blob.getSize() - start))));
+      }
+      insert.executeUpdate();
+    }
   }
 
   @Override

@@ -151,6 +151,46 @@ class RowClockStoreTest {
         .allMatch(clock -> clock.equals(expected.get(clock.key())));
   }
 
+  @Test
+  void storesCompactsAndValidatesLargeRecords() {
+    for (int step = 0; step < 3; step++) {
+      RowClocks clocks = new RowClocks(database);
+      writeClocks(clocks.openCursor(TABLE), 300);
+      List<Cell> cells = new ArrayList<>();
+      for (int byteCount : new int[] {9 << 20, 5, 20_000, random.nextInt(12 << 20), 16_000}) {
+        byte[] bytes = new byte[byteCount];
+        random.nextBytes(bytes);
+        cells.add(
+            new Cell(
+                2 + cells.size(),
+                new Timestamp(1 + random.nextInt(2), 1),
+                random.nextBoolean() ? Value.ofText(bytes) : Value.ofBlob(bytes)));
+      }
+      RowState clock = RowState.ofUpdate(createKey(), cells);
+      expected.put(clock.key(), clock);
+      RowClocks.Cursor cursor = clocks.openCursor(TABLE);
+      cursor.putClock(clock, true);
+      cursor.finish();
+      clocks.flushBlocks();
+
+      ClockBlock.Writer expectedBlock = new ClockBlock.Writer();
+      byte[] key = clock.key().getBytes();
+      byte[] record = RowClockRecords.encodeClock(TABLE, clock);
+      expectedBlock.appendEntry(key, key.length, record, 0, record.length);
+      assertThat(
+              database.queryLong(
+                  "SELECT count(*) FROM _syncline_clock_block WHERE block = ?",
+                  Value.ofBlob(expectedBlock.finishBlock())))
+          .isOne();
+    }
+    compactFully(CATALOG);
+    checkClocks(new RowClocks(database));
+
+    database.execute(
+        "UPDATE _syncline_clock_block SET block = substr(block, 2) WHERE length(block) > 1e6");
+    assertThat(store.findCorruptTables(CATALOG)).containsExactly(TABLE);
+  }
+
   private void compactFully(Catalog catalog) {
     while (store.isCompactionDue(catalog)) {
       store.runCompactionStep(catalog, 50_000);

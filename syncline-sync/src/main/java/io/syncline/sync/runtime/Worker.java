@@ -52,7 +52,7 @@ public final class Worker implements Executor {
     void runTask(Supplier<T> task) {
       try {
         result = task.get();
-      } catch (RuntimeException | Error e) {
+      } catch (Throwable e) { // JNI code can throw an undeclared checked exception.
         failure = e;
       }
     }
