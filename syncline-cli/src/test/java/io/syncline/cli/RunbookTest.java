@@ -71,8 +71,9 @@ class RunbookTest {
         .contains("'salry' names no new table");
     fleet.runCommand(
         "migrate", HEADQUARTERS, directory.toString(), "--yes", "--unreplicated=Salary");
-    assertThat(fleet.readReport("status", HEADQUARTERS).required("unreplicated_tables").toString())
-        .contains("salary");
+    fleet.runCommand("sql", HEADQUARTERS, "INSERT INTO salary VALUES (1)");
+    fleet.syncDevices("ana");
+    assertThat(fleet.queryValue("ana", "SELECT count(*) FROM salary")).isEqualTo("0");
   }
 
   @Test
