@@ -3,6 +3,8 @@ package io.syncline.cli;
 import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.time.Clock;
+import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands that show or recover writes which the tables do not have. */
 class LostWorkTest {
@@ -82,6 +86,41 @@ class LostWorkTest {
     assertThat(fleet.readDigest("ben")).isNotEqualTo(expectedDigest);
     fleet.runCommand("sql", "ben", "--", Files.readString(file));
     assertThat(fleet.readDigest("ben")).isEqualTo(expectedDigest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sync", "export", "repair"})
+  void deliversEditsAsRestoreAdvisesIfBackupHasDrift(String remedy) throws IOException {
+    String backupFile = root.resolve("ana.backup").toString();
+    try (Database database = Database.open(root.resolve("ana/data.db"), Clock.SYSTEM)) {
+      database.executeScript("ALTER TABLE job ADD extra");
+    }
+    fleet.runCommand("backup", "ana", backupFile);
+    fleet.runCommand("repair", "ana");
+    fleet.runCommand("sql", "ana", "UPDATE job SET state = 'done'");
+
+    Path replacedDirectory = root.resolve("ana/replaced-1");
+    assertThat(fleet.runCommand("restore", "ana", backupFile).standardError())
+        .contains(
+            "not kept: the unsent edits",
+            "'syncline repair'",
+            "'syncline sync " + replacedDirectory,
+            "'syncline export " + replacedDirectory);
+    switch (remedy) {
+      case "sync" -> fleet.runCommand("sync", "ana/replaced-1");
+      case "export" -> {
+        Path file = root.resolve("unsent.sql");
+        fleet.runCommand("export", "ana/replaced-1", file.toString());
+        fleet.runCommand("sql", "ben", "--", Files.readString(file));
+      }
+      default -> {
+        fleet.runCommand("repair", "ana");
+        fleet.syncDevices("ana");
+        assertThat(replacedDirectory.resolve("unsent-edits")).doesNotExist();
+      }
+    }
+    fleet.syncDevices("ben");
+    assertThat(fleet.queryValue("ben", "SELECT state FROM job")).isEqualTo("done");
   }
 
   @Test

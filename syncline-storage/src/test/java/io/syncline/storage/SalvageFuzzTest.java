@@ -185,6 +185,68 @@ class SalvageFuzzTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void recoversDamagedBatchFromTablesWithItsTimes(int seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int index = 0; index < 3; index++) {
+      commitTransactions(random, 10);
+      fleet.commitBatch(
+          laptop, Text.format("INSERT INTO tag VALUES ('shared%d', 'earlier')", index));
+      fleet.commitBatch(depot, Text.format("INSERT INTO tag VALUES ('shared%d', 'later')", index));
+    }
+    if (seed / 2 % 2 == 1) {
+      fleet.publishMigration(
+          "UPDATE account SET balance = balance * 100; ALTER TABLE account ADD author");
+      Stream.of(depot, laptop).forEach(fleet::applyMigrations);
+    }
+    commitTransactions(random, seed % 2 * 5);
+    List<String> expectedRows =
+        queryRows(laptop, ROWS_SQL).stream().map(row -> row.replace("earlier", "later")).toList();
+    laptop
+        .getDatabase()
+        .execute(
+            "UPDATE _syncline_body SET bytes = zeroblob(length(bytes)) WHERE body_id = (SELECT body_id FROM _syncline_sealed WHERE sequence = ?)",
+            1 + seed % 3);
+    Path file = seed % 5 == 4 ? damagePages(random, "_syncline_sealed") : damagePages(random);
+
+    try (Replica successor = createSuccessor()) {
+      assertThat(
+              ReplicaSalvage.copyIntoSnapshot(file, successor, directory, hash -> Optional.empty()))
+          .singleElement()
+          .asString()
+          .contains("recorded again");
+      sendEdits(successor);
+      assertThat(queryRows(depot, ROWS_SQL)).isEqualTo(expectedRows);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PRAGMA foreign_keys = ON; DROP TABLE van",
+        "ALTER TABLE van RENAME TO old_van; CREATE TABLE van(id INTEGER PRIMARY KEY, plate INTEGER)"
+      })
+  void carriesWithheldEditsIntoBackupWithoutEffectsOfDrift(String driftSql) {
+    fleet.publishMigration(
+        "CREATE TABLE van(id INTEGER PRIMARY KEY, plate TEXT); CREATE TABLE trip(id INTEGER PRIMARY KEY, van_id REFERENCES van ON DELETE CASCADE)");
+    Stream.of(depot, laptop).forEach(fleet::applyMigrations);
+    fleet.commitBatch(laptop, "INSERT INTO van VALUES (1, 'old'); INSERT INTO trip VALUES (1, 1)");
+    Path backupFile = directory.resolve("backup.db");
+    DatabaseFiles.copyPages(laptop.getDatabase(), backupFile);
+    fleet.executeSql(laptop, "UPDATE van SET plate = '007'; INSERT INTO trip VALUES (2, 1)");
+    fleet.executeSql(laptop, driftSql);
+    assertThat(laptop.getSchema().findSealObstacle()).isPresent();
+
+    try (Replica restored = Replica.open(backupFile, fleet)) {
+      ReplicaSalvage.copyIntoBackup(
+          laptop.getDatabase().getFile(), restored, directory, hash -> Optional.empty());
+      sendEdits(restored);
+      assertThat(queryRows(depot, "SELECT trip.id, plate FROM trip JOIN van ON van.id = van_id"))
+          .containsExactly("1,'007'", "2,'007'");
+    }
+  }
+
   @Test
   void holdsEditsBeforeHorizonOfSnapshot() throws IOException {
     fleet.executeSql(laptop, "UPDATE note SET body = 'earlier' WHERE id = 'a'");

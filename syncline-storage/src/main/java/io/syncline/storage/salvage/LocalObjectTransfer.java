@@ -111,7 +111,7 @@ final class LocalObjectTransfer {
     }
     if (!isDefined && SchemaRows.hasTree(object)) {
       object.drop(database);
-      database.execute(object.sql());
+      ApplicationStubs.createObject(database, object);
     } else if (!isDefined) {
       SchemaRows.removeObjects(database, List.of(object));
       SchemaRows.declareObjects(database, List.of(object));

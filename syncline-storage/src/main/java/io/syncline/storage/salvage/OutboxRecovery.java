@@ -11,6 +11,7 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.SchemaRepair;
+import io.syncline.storage.schema.WithheldEdits;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,14 +74,11 @@ final class OutboxRecovery {
       database.runInTransaction(() -> outbox.reconcileRows(schema.getCatalog()));
     }
     database.runInTransaction(() -> clearDeletesOfUnreadableRows(lastSequence));
-    schema
-        .findSealObstacle()
-        .ifPresent(
-            obstacle -> {
-              report.addLoss(
-                  Text.format("%,d unsent edits, because %s", outbox.getEditCount(), obstacle));
-              clearRecords(Long.MIN_VALUE, Long.MAX_VALUE);
-            });
+    if (schema.findSealObstacle().isPresent()) {
+      database
+          .callInTransaction(() -> WithheldEdits.releaseEdits(schema))
+          .forEach(cascade -> report.addLoss("the unsent edits by which " + cascade));
+    }
   }
 
   /**

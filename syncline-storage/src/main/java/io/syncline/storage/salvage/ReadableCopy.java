@@ -1,8 +1,8 @@
 package io.syncline.storage.salvage;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
-import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
@@ -45,9 +45,9 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
   /**
    * Copies {@code sourceFile} to the new {@code copyFile}.
    *
-   * @param template a replica of the same site, which supplies unreadable rows of required tables
+   * @param target a replica of the same site, which supplies unreadable rows of required tables
    */
-  static ReadableCopy createCopy(Path sourceFile, Path copyFile, Database template, Clock clock) {
+  static ReadableCopy createCopy(Path sourceFile, Path copyFile, Replica target) {
     Set<String> damagedTables = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     try (Database source = Database.openReadOnly(sourceFile)) {
       if (CorruptReplica.findDefect(sourceFile).isEmpty()) {
@@ -67,13 +67,18 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
           copy.runInTransaction(
               () -> {
                 copyObjects(readable, copy, damagedTables);
-                completeRequiredTables(template, copy, damagedTables);
+                completeRequiredTables(target.getDatabase(), copy, damagedTables);
                 recreateVirtualTables(copy, damagedTables);
               });
         }
       }
     }
-    return new ReadableCopy(Replica.open(copyFile, clock), damagedTables);
+    Replica replica = Replica.open(copyFile, target.getSchema().getClock());
+    if (replica.getSiteId() != target.getSiteId()) {
+      replica.close();
+      throw new SynclineException(sourceFile + " belongs to another site");
+    }
+    return new ReadableCopy(replica, damagedTables);
   }
 
   /** Copies the header fields that an application can set. */
@@ -113,7 +118,7 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
       }
       if (!SchemaRows.hasTree(object)) {
         declarations.add(object);
-      } else if (!SalvageReport.tryStep(() -> copy.execute(object.sql()))) {
+      } else if (!SalvageReport.tryStep(() -> ApplicationStubs.createObject(copy, object))) {
         damagedTables.add(object.isTable() ? object.name() : SCHEMA_TABLE);
       } else if (object.isTable()
           && (!ReadableRows.copyRows(source, copy, object.name())

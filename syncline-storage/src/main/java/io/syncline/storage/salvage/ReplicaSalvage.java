@@ -39,6 +39,7 @@ public final class ReplicaSalvage {
           Map.entry("_syncline_missed", "the list of edits that missed a migration"),
           Map.entry("_syncline_restamping", "the list of restamped edits"));
 
+  private final Path previousDirectory;
   private final ReadableCopy copy;
   private final Replica target;
   private final Function<Hash, Optional<byte[]>> blockFinder;
@@ -47,11 +48,13 @@ public final class ReplicaSalvage {
   private final ReplicaSchema targetSchema;
 
   private ReplicaSalvage(
+      Path previousDirectory,
       ReadableCopy copy,
       Replica target,
       Function<Hash, Optional<byte[]>> blockFinder,
       SalvageReport report) {
     this.blockFinder = blockFinder;
+    this.previousDirectory = previousDirectory;
     this.copy = copy;
     this.target = target;
     this.report = report;
@@ -120,13 +123,10 @@ public final class ReplicaSalvage {
     report.tryStep(
         description,
         () -> {
-          try (ReadableCopy copy =
-              ReadableCopy.createCopy(
-                  previousFile, copyFile, target.getDatabase(), target.getSchema().getClock())) {
-            if (copy.replica().getSiteId() != target.getSiteId()) {
-              throw new SynclineException(previousFile + " belongs to another site");
-            }
-            steps.accept(new ReplicaSalvage(copy, target, blockFinder, report));
+          try (ReadableCopy copy = ReadableCopy.createCopy(previousFile, copyFile, target)) {
+            steps.accept(
+                new ReplicaSalvage(
+                    previousFile.resolveSibling(""), copy, target, blockFinder, report));
           }
         });
     return report.getLosses();
@@ -176,18 +176,27 @@ public final class ReplicaSalvage {
       return;
     }
     if (!targetSchema.findDrift().isEmpty()) {
-      report.addLoss(UNSENT_EDITS + ", because the backup has schema changes outside a migration");
+      deferEdits("'syncline repair' has undone the backup's schema changes outside a migration");
     } else if (target.getSiteId() == Migration.AUTHOR_SITE_ID
         && copySchema.getVersion() > targetSchema.getLatestVersion()) {
       // A restore of headquarters is also the remedy for a forked chain of migrations.
-      report.addLoss(
-          UNSENT_EDITS + ", because the backup lacks schema version " + copySchema.getVersion());
+      deferEdits("it has received schema version " + copySchema.getVersion());
     } else {
       migrateTarget();
       new SealedBatchTransfer(copy, target, report).copyBatches();
       attachCopy();
       copyOutbox(/* isTargetNewer= */ false, outbox -> {});
     }
+  }
+
+  private void deferEdits(String condition) {
+    new DeferredEdits(
+            previousDirectory,
+            copySchema.getVersion(),
+            copySchema.getSchemaHash(copySchema.getVersion()))
+        .writeMarker();
+    report.addLoss(
+        Text.format("%s (the site sends them from there once %s)", UNSENT_EDITS, condition));
   }
 
   private void migrateTarget() {

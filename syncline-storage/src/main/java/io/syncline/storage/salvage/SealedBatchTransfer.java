@@ -8,6 +8,7 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.BodySpool;
 import io.syncline.storage.batch.SealedBatches;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,11 @@ final class SealedBatchTransfer {
   /** The hash of the last batch that was read from the copy. */
   private Hash lastHash = Hash.ZERO;
 
+  /** The target has the edits of the copy up to this clock. */
+  private long copiedClock;
+
+  private boolean hasLostBatch;
+
   /** A stream position at which a depot confirmed a batch. Without one, {@code offset} is -1. */
   private record Receipt(long sequence, long streamId, long offset) {}
 
@@ -43,14 +49,17 @@ final class SealedBatchTransfer {
 
   void copyBatches() {
     Map<Long, Long> vector = target.getAppliedVector();
+    long appliedClock = applied.getMaxClock(target.getSiteId());
+    // A later clock is that of another branch of the chain, as after a restore.
+    copiedClock = appliedClock <= sourceBatches.getChainHead().maxClock() ? appliedClock : 0;
     copy.getDatabase()
         .forEachRow(
             "SELECT sequence, receipt_stream, receipt_offset, hash FROM _syncline_sealed ORDER BY 1",
             row -> {
               Receipt receipt = new Receipt(row.getLong(0), row.getLong(1), row.getLong(2));
-              if (receipt.offset < 0
-                  || receipt.offset > vector.getOrDefault(receipt.streamId, 0L)) {
-                report.tryStep(LOSS, () -> copyBatch(receipt));
+              if ((receipt.offset < 0 || receipt.offset > vector.getOrDefault(receipt.streamId, 0L))
+                  && !SalvageReport.tryStep(() -> copyBatch(receipt))) {
+                recoverEdits();
               }
               lastHash = row.getHash(3);
               if (unmergedBatches.size() == PAGE_BATCH_COUNT) {
@@ -68,6 +77,7 @@ final class SealedBatchTransfer {
       throw new MalformedDataException("batch sequence=" + header.sequence() + " is corrupt");
     }
     checkPredecessor(header.getPredecessorHead());
+    copiedClock = header.maxClock();
     if (applied.isApplied(batch)
         || target
                 .getDatabase()
@@ -78,33 +88,65 @@ final class SealedBatchTransfer {
             != 0) {
       return;
     }
+    // Another process can seal in a live target.
+    target.runWithoutFsync(() -> appendBatch(batch, receipt));
+  }
+
+  private void appendBatch(Batch batch, Receipt receipt) {
+    BatchHeader header = batch.header();
     ChainHead head = targetBatches.getChainHead();
     boolean isLinked =
         header.sequence() > head.sequence()
-            && (head.hash().equals(header.predecessor()) || applied.isPredecessorApplied(header));
+            && (head.hash().equals(header.predecessor())
+                || (!hasLostBatch && applied.isPredecessorApplied(header)));
     // No site applies a batch whose predecessor is lost. Applying its edits twice is harmless.
     Batch linked =
         isLinked
             ? batch
             : Batch.decode(
                 ByteSource.concatenate(header.withPredecessor(head).encode(), batch.body()));
-    target.runWithoutFsync(
-        () -> {
-          targetBatches.appendBatch(linked, target.getSchema().getClock().getEpochMillis());
-          if (isLinked) {
-            targetBatches.recordReceipt(
-                receipt.sequence, receipt.sequence, receipt.streamId, receipt.offset);
-          }
-        });
+    targetBatches.appendBatch(linked, target.getSchema().getClock().getEpochMillis());
+    if (isLinked) {
+      targetBatches.recordReceipt(
+          receipt.sequence, receipt.sequence, receipt.streamId, receipt.offset);
+    }
     unmergedBatches.add(linked);
   }
 
-  /** Reports the loss of the batch at {@code head} if its row was unreadable. */
+  /**
+   * Appends one batch with the edits of every unreadable batch, and of the readable ones after the
+   * first.
+   */
+  private void recoverEdits() {
+    if (!hasLostBatch) {
+      hasLostBatch = true;
+      mergeBatches();
+      report.addLoss(
+          SalvageReport.tryStep(this::appendRecoveredBatch)
+              ? "any edit of an unreadable batch that the tables no longer show (the others were recorded again from them)"
+              : LOSS);
+    }
+  }
+
+  private void appendRecoveredBatch() {
+    ChainHead head = targetBatches.getChainHead();
+    try (BodySpool spool = new BodySpool(copy.getDatabase().getFile().resolveSibling(""))) {
+      new BatchRecovery(copy, copiedClock)
+          .buildBatch(head, spool)
+          .ifPresent(
+              batch ->
+                  target.runWithoutFsync(
+                      () -> appendBatch(batch, new Receipt(batch.header().sequence(), 0, -1))));
+      mergeBatches();
+    }
+  }
+
+  /** Recovers the batch at {@code head} if its row was unreadable. */
   private void checkPredecessor(ChainHead head) {
     if (copy.isAnyDamaged("_syncline_sealed")
         && !head.hash().equals(lastHash)
         && !applied.isChainApplied(target.getSiteId(), head)) {
-      report.addLoss(LOSS);
+      recoverEdits();
     }
   }
 

@@ -12,6 +12,7 @@ import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.outbox.RestampedRange;
 import io.syncline.sync.protocol.wire.Fragment;
 import io.syncline.sync.protocol.wire.Push;
+import io.syncline.sync.site.Site;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.RestampCodec;
 import java.util.ArrayDeque;
@@ -29,6 +30,7 @@ final class PushReader {
   private static final int MAX_LISTED_BATCH_COUNT = 2_000;
   private static final int MAX_WHOLE_BATCH_BYTES_PER_PUSH = 32 << 10;
 
+  private final DeferredEditPoller deferredEdits;
   private final SyncSettings settings;
   private final Map<Long, Long> depotVector;
   private final Map<Hash, Long> uploadedByteCounts;
@@ -51,10 +53,12 @@ final class PushReader {
 
   /** Takes how much of each batch the depot has from an interrupted push. */
   PushReader(
+      Site site,
       SyncSettings settings,
       VersionVector depotVector,
       Map<Hash, Long> uploadedByteCounts,
       Runnable clockCheck) {
+    deferredEdits = new DeferredEditPoller(site);
     this.settings = settings;
     this.depotVector = depotVector.createCopy().getOffsets();
     this.uploadedByteCounts = new HashMap<>(uploadedByteCounts);
@@ -69,6 +73,7 @@ final class PushReader {
    */
   Page readPage(Replica replica, boolean seals, boolean listsAlways, long maxByteCount) {
     boolean hasSealed = seals && sealNewEdits(replica, !listsAlways);
+    hasSealed |= seals && deferredEdits.transferDueEdits(replica, clockCheck);
     if ((hasSealed || listsAlways) && !replica.getSealedBatches().canContain(listedHead)) {
       throw Link.createUnreachableError("data.db was restored during the connection");
     }

@@ -86,7 +86,11 @@ public final class PushSender {
     this.replica = services.getReplica();
     this.reader =
         new PushReader(
-            services.getSettings(), depotVector, uploadedByteCounts, clockSteps::checkNoStep);
+            services.getSite(),
+            services.getSettings(),
+            depotVector,
+            uploadedByteCounts,
+            clockSteps::checkNoStep);
     this.target = target;
   }
 

@@ -1,0 +1,113 @@
+package io.syncline.storage.salvage;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchBuilder;
+import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.batch.ChainHead;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.storage.batch.BodySpool;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.RowValues;
+import io.syncline.storage.row.TableRows;
+import io.syncline.storage.schema.ReplicaSchema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Encodes a site's sealed edits again from its row clocks and tables, with their original
+ * timestamps. A write that a later one has replaced is not recovered, and a column with an unsealed
+ * edit has that edit's value.
+ */
+final class BatchRecovery {
+  private final ReadableCopy copy;
+  private final ReplicaSchema schema;
+  private final long afterClock;
+
+  /** Selects all edits after {@code afterClock}, so that no sealed transaction is split. */
+  BatchRecovery(ReadableCopy copy, long afterClock) {
+    this.copy = copy;
+    this.afterClock = afterClock;
+    schema = copy.replica().getSchema();
+  }
+
+  /** Returns a batch that is valid until {@code spool} is closed, unless there is no edit. */
+  Optional<Batch> buildBatch(ChainHead predecessor, BodySpool spool) {
+    Catalog catalog = schema.getCatalog();
+    if (!copy.hasAllRowClocks()
+        || copy.isAnyDamaged(OutboxSql.TABLE)
+        || !schema.findDrift().isEmpty()
+        || catalog.getLiveTables().stream().anyMatch(table -> copy.isAnyDamaged(table.getName()))) {
+      throw new SynclineException("the tables can lack a part of a transaction");
+    }
+    BatchBuilder builder = new BatchBuilder(catalog, catalog.getVersion(), spool::appendBytes);
+    for (Table table : catalog.getLiveTables()) {
+      try (TableRows rows = new TableRows(copy.getDatabase(), table)) {
+        new RowClocks(copy.getDatabase())
+            .forEachClockOfAuthor(
+                table, schema.getSiteId(), clock -> addEdits(table, rows, clock, builder));
+      }
+    }
+    if (builder.getEditCount() == 0) {
+      return Optional.empty();
+    }
+    Batch batch =
+        builder.buildBatch(
+            schema.getSiteId(),
+            predecessor,
+            schema.getSchemaHash(catalog.getVersion()),
+            () -> spool.openRange(0));
+    BatchValidator.validateBatch(batch, catalog);
+    return Optional.of(batch);
+  }
+
+  private void addEdits(Table table, TableRows rows, RowState clock, BatchBuilder builder) {
+    Timestamp deleteTime = clock.deleteTime();
+    if (deleteTime != null && isSelected(deleteTime)) {
+      builder.addEdit(table.getId(), RowState.ofDelete(clock.key(), deleteTime));
+    }
+    List<Value> values = rows.findValues(clock.key());
+    if (values == null) {
+      return;
+    }
+    RowState row = RowValues.completeClock(table, clock.key(), clock, values);
+    Iterator<Value> valueIterator = values.iterator();
+    Optional<Timestamp> insertTime =
+        Optional.ofNullable(row.insertTime())
+            .filter(this::isSelected)
+            .filter(time -> row.isVisible());
+    List<Cell> cells = new ArrayList<>();
+    for (Column column : table.getCellColumns()) {
+      Value value = valueIterator.next();
+      // An INSERT has every column, also one that another site has overwritten.
+      row.cells().stream()
+          .filter(
+              cell ->
+                  cell.columnId() == column.id()
+                      || (table.getColumn(cell.columnId()).isDropped()
+                          && table.getLineage().dependsOn(column.id(), cell.columnId())))
+          .map(Cell::timestamp)
+          .filter(this::isSelected)
+          .max(Comparator.naturalOrder())
+          .or(() -> insertTime)
+          .ifPresent(time -> cells.add(new Cell(column.id(), time, value)));
+    }
+    if (insertTime.isPresent() || !cells.isEmpty()) {
+      builder.addEdit(table.getId(), new RowState(row.key(), insertTime.orElse(null), null, cells));
+    }
+  }
+
+  private boolean isSelected(Timestamp time) {
+    return time.siteId() == schema.getSiteId() && time.clock() > afterClock;
+  }
+}
