@@ -57,10 +57,11 @@ final class ConflictsCommand extends ReplicaCommand {
         site.getIdentity().name(),
         conflictCount,
         consumer ->
-            conflicts
-                .listConflicts(
-                    replica.getSchema().getCatalog(), replica.getSiteId(), limitOption.getLimit())
-                .forEach(conflict -> consumer.accept(describeConflict(conflict, names))));
+            conflicts.forEachConflict(
+                replica.getSchema().getCatalog(),
+                replica.getSiteId(),
+                limitOption.getLimit(),
+                conflict -> consumer.accept(describeConflict(conflict, names))));
     if (conflictCount > limitOption.getLimit()) {
       printWarning("only the latest " + limitOption.getLimit() + " are listed; raise --limit");
     }

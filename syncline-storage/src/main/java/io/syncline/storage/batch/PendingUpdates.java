@@ -9,8 +9,8 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,8 +67,8 @@ public final class PendingUpdates {
   }
 
   /** Returns a page of the listed updates, by table and key. */
-  static List<Edit> listUpdates(Database database, Catalog catalog, long offset, int limit) {
-    List<Edit> edits = new ArrayList<>();
+  static void forEachUpdate(
+      Database database, Catalog catalog, long offset, int limit, Consumer<Edit> consumer) {
     RowClocks clocks = new RowClocks(database);
     database.forEachRow(
         "SELECT table_id, row_key, clock, site_id" + LISTED_SQL + "LIMIT ? OFFSET ?",
@@ -79,12 +79,11 @@ public final class PendingUpdates {
           if (clock != null && !clock.isVisible()) {
             Edit.unfoldRow(catalog, row.getInt(0), clock).stream()
                 .filter(edit -> edit.timestamp().equals(time))
-                .forEach(edits::add);
+                .forEach(consumer);
           }
         },
         limit,
         offset);
-    return edits;
   }
 
   /** Removes the unlisted entries of updates made before {@code beforeMillis}. */

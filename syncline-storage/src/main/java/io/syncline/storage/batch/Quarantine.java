@@ -118,10 +118,12 @@ public final class Quarantine {
           }
         },
         schema.getVersion());
-    PendingUpdates.listUpdates(
-            database, schema.getCatalog(), Math.max(0, skipCount[0]), remainingCount[0])
-        .forEach(
-            edit -> consumer.accept(new Entry(PendingUpdates.REASON, schema.getVersion(), edit)));
+    PendingUpdates.forEachUpdate(
+        database,
+        schema.getCatalog(),
+        Math.max(0, skipCount[0]),
+        remainingCount[0],
+        edit -> consumer.accept(new Entry(PendingUpdates.REASON, schema.getVersion(), edit)));
   }
 
   /** Returns a page of the dropped and then the missed values, by table and key. */

@@ -17,8 +17,10 @@ import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.RowPurger;
 import io.syncline.storage.sqlite.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,22 +82,29 @@ public final class Conflicts {
 
   /** Returns the {@code limit} conflicts that were found last, of the site {@code siteId}. */
   public List<Conflict> listConflicts(Catalog catalog, int siteId, int limit) {
-    return database.queryList(
+    List<Conflict> conflicts = new ArrayList<>();
+    forEachConflict(catalog, siteId, limit, conflicts::add);
+    return conflicts;
+  }
+
+  /** Like {@link #listConflicts}, but holds one lost value at a time. */
+  public void forEachConflict(Catalog catalog, int siteId, int limit, Consumer<Conflict> consumer) {
+    database.forEachRow(
         """
         SELECT kind, winner_clock, winner_site_id, clock, table_name, row_key, column_name, value,
           table_id
-        FROM _syncline_conflict WHERE kind != 'tracked'
-        ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?""",
+        FROM _syncline_conflict ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?""",
         row ->
-            new Conflict(
-                row.getString(4),
-                KeyVersions.toStoredValues(
-                    catalog.getTable(row.getInt(8)), RowKey.fromBytes(row.getBytes(5))),
-                row.isNull(6) ? null : row.getString(6),
-                row.getValue(7),
-                readLoss(row).kind(),
-                new Timestamp(row.getLong(3), siteId),
-                readLoss(row).winnerTime()),
+            consumer.accept(
+                new Conflict(
+                    row.getString(4),
+                    KeyVersions.toStoredValues(
+                        catalog.getTable(row.getInt(8)), RowKey.fromBytes(row.getBytes(5))),
+                    row.isNull(6) ? null : row.getString(6),
+                    row.getValue(7),
+                    readLoss(row).kind(),
+                    new Timestamp(row.getLong(3), siteId),
+                    readLoss(row).winnerTime())),
         limit);
   }
 
