@@ -155,10 +155,9 @@ final class ClockBlock {
           : RowClockCodec.readLargeRecord(table, rowKey, largeRecord);
     }
 
+    /** Opens a record that is not large, such as that of an inner node. */
     ByteReader openRecord() {
-      return largeRecord != null
-          ? new ByteReader(largeRecord.readAll())
-          : new ByteReader(block, recordStart, position);
+      return new ByteReader(block, recordStart, position);
     }
 
     void copyEntry(ClockRunWriter writer) {

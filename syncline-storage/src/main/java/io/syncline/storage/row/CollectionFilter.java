@@ -1,6 +1,5 @@
 package io.syncline.storage.row;
 
-import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -25,7 +24,6 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
   private final Horizon horizon;
   private final int siteId;
   private final boolean shortensRecords;
-  private final ByteWriter record = new ByteWriter();
 
   /** The rows that are shadowed or have a listed conflict. */
   private final Set<RowKey> protectedKeys;
@@ -64,23 +62,20 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
 
   @Override
   public void accept(ClockBlock.Reader entry, ClockRunWriter writer) {
-    RowState clock = RowClockCodec.readRecord(table, RowKey.MINIMUM, entry.openRecord());
+    RowState clock = entry.readClock(table, RowKey.MINIMUM);
     boolean isCollected = isCollected(clock);
     if (!(isCollected || isShortened(entry, clock))
         || (!protectedKeys.isEmpty() && protectedKeys.contains(entry.copyKey()))) {
       entry.copyEntry(writer);
     } else if (!isCollected) {
-      record.clear();
-      RowClockCodec.writeShortRecord(table, clock, record);
-      byte[] key = entry.copyKey().getBytes();
-      writer.appendEntry(key, key.length, record.toByteArray(), 0, record.getSize());
+      writer.appendEntry(entry.copyKey().getBytes(), RowClockCodec.encodeShortRecord(table, clock));
     }
   }
 
   /** The replaced times of other sites' merged writes serve only a site that loads a snapshot. */
   private boolean isShortened(ClockBlock.Reader entry, RowState clock) {
     return shortensRecords
-        && !RowClockCodec.isShortRecord(entry.openRecord())
+        && !RowClockCodec.isShortRecord(entry)
         && !clock.hasAuthor(siteId)
         && (clock.isVisible() || clock.cells().isEmpty());
   }

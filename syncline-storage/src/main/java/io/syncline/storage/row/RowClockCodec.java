@@ -84,10 +84,6 @@ public final class RowClockCodec {
     return new RowClockCodec(false).encodeParts(table, row, true);
   }
 
-  static void writeShortRecord(Table table, RowState row, ByteWriter writer) {
-    writer.writeBytes(encodeShortRecord(table, row).readAll());
-  }
-
   /** Returns what {@code writeRecord} writes, without copying large values. */
   static ByteSource encodeRecord(Table table, RowState row, boolean hasValues) {
     return new RowClockCodec(true).encodeParts(table, row, hasValues);
@@ -118,8 +114,8 @@ public final class RowClockCodec {
     }
   }
 
-  static boolean isShortRecord(ByteReader reader) {
-    return (reader.peekByte() & (IS_VERSION_2 | OMITS_REPLACED_TIMES))
+  static boolean isShortRecord(ClockBlock.Reader entry) {
+    return (entry.peekRecordByte() & (IS_VERSION_2 | OMITS_REPLACED_TIMES))
         == (IS_VERSION_2 | OMITS_REPLACED_TIMES);
   }
 
