@@ -110,7 +110,6 @@ class ClonedSiteMergeTest {
   }
 
   @Test
-  @ExpectedFailure("conf11")
   void listsLoserOfTieIfThirdWriteArrivesFirst() {
     assertTieLoserIsListed(true);
   }

@@ -110,6 +110,28 @@ class ConflictTest {
         .isEqualTo(isInformed ? List.of() : List.of("1,NULL,NULL,'overwritten',3"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void listsNoWriteThatWasReplacedKnowinglyBeforeASnapshotsUnawareWinner(
+      boolean isDelete, boolean isWinnerFirst) {
+    Replica depot = fleet.joinFrom(office);
+    Batch write = fleet.commitBatch(ana, "UPDATE topic SET reply_count = 5");
+    mergeBatches(office, write);
+    Batch informed = fleet.commitBatch(office, "UPDATE topic SET reply_count = 6");
+    Batch winner =
+        fleet.commitBatch(ben, isDelete ? "DELETE FROM topic" : "UPDATE topic SET reply_count = 7");
+    for (Batch batch :
+        isWinnerFirst ? List.of(winner, informed, write) : List.of(write, informed, winner)) {
+      mergeBatches(depot, batch);
+    }
+    Path snapshotFile = directory.resolve("snapshot.db");
+    depot.writeSnapshot(snapshotFile);
+
+    ana.mergeSnapshot(snapshotFile);
+
+    assertThat(listConflicts(ana)).isEmpty();
+  }
+
   @Test
   void listsTwoRowsThatGotOneKey() {
     String sql = "INSERT INTO job SELECT max(id) + 1, 'new', 'invoice' FROM job";

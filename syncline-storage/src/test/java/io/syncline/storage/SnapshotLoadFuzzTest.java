@@ -58,8 +58,7 @@ class SnapshotLoadFuzzTest {
           "SELECT rowid, * FROM local_draft",
           "SELECT * FROM _syncline_chain",
           "SELECT * FROM _syncline_commit_point",
-          // A value that the site itself has deleted is kept only by chance.
-          "SELECT table_name, row_key, column_name, iif(kind = 'deleted' AND winner_site_id = 2, 0, lost_value), kind, lost_time, winner_time FROM syncline_conflicts");
+          "SELECT table_name, row_key, column_name, lost_value, kind, lost_time, winner_time FROM syncline_conflicts");
 
   @TempDir Path directory;
   private ReplicaFixture fleet;

@@ -33,7 +33,9 @@ final class ConflictChecker {
   private final Map<Edit, TrackedEdit> sealedEdits = new HashMap<>();
   private final Set<Integer> clonedSiteIds = new HashSet<>();
   private final Set<ModeledSite> snapshotSites = new HashSet<>();
-  private final Set<ModeledSite> replacedSites = new HashSet<>();
+
+  /** Rows that were edited after a collection. No delivery times prove what those edits saw. */
+  private final Set<RowId> collectedRowIds = new HashSet<>();
 
   /** Rows that were edited while their table did not show the effect of restamping yet. */
   private final Set<RowId> provisionalRowIds = new HashSet<>();
@@ -85,7 +87,7 @@ final class ConflictChecker {
       rowEdits.add(rowEdit);
       unsealed.add(tracked);
       received.add(tracked);
-      if (hadClockError || replacedSites.contains(site)) {
+      if (hadClockError) {
         provisionalRowIds.add(edit.rowId());
       }
     }
@@ -94,10 +96,9 @@ final class ConflictChecker {
   void recordSeal(ModeledSite site, List<Edit> outbox) {
     updateTimestamps(site, outbox).forEach(tracked -> sealedEdits.put(tracked.edit, tracked));
     unsealedEdits.remove(site);
-    // Whether an author saw a collected write follows from delivery times, which are arbitrary
-    // here.
+
     if (Horizon.readHorizon(site.getReplica().getDatabase()).clock() > 0) {
-      outbox.forEach(edit -> provisionalRowIds.add(edit.rowId()));
+      outbox.forEach(edit -> collectedRowIds.add(edit.rowId()));
     }
   }
 
@@ -111,11 +112,7 @@ final class ConflictChecker {
   }
 
   void recordReplacement(ModeledSite site) {
-    replacedSites.add(site);
-    // The snapshot can have collected the clocks of the site's own writes.
-    sealedEdits.values().stream()
-        .filter(tracked -> tracked.site.equals(site))
-        .forEach(tracked -> provisionalRowIds.add(tracked.edit.rowId()));
+    recordSnapshot(site);
   }
 
   /** Call once every site has applied every edit. */
@@ -151,7 +148,11 @@ final class ConflictChecker {
         model.judgeWrite(
             rowEdit, columnId, isShown, other -> other.edit.time().isAfter(tracked.edit.time()));
     String kind = findListedKind(tracked, table.name(), column.name());
-    if (!expectation.allowsKind(kind, !isShown && snapshotSites.contains(tracked.site))) {
+    if (!expectation.allowsKind(
+        kind,
+        !isShown
+            && (snapshotSites.contains(tracked.site)
+                || collectedRowIds.contains(tracked.edit.rowId())))) {
       throw new PropertyViolationException(
           Text.format(
               "column %s of %s has conflict kind=%s, expected %s",

@@ -40,6 +40,7 @@ public final class ConflictDetector {
 
   private final DeliveryTimes deliveries;
   private final RestoredEdits restoredEdits;
+  private final SealedRows sealedRows;
 
   /** The least key with a listed conflict that has not been passed; null if there is none. */
   private @Nullable RowKey nextListedKey = RowKey.MINIMUM;
@@ -94,6 +95,7 @@ public final class ConflictDetector {
     seenRows = new SeenRows(database);
     deliveries = new DeliveryTimes(database);
     restoredEdits = new RestoredEdits(database);
+    sealedRows = new SealedRows(database, table.getId());
   }
 
   /**
@@ -293,8 +295,13 @@ public final class ConflictDetector {
         new ConflictRules(
             table, clock, changes, merged, deliveries, restoredEdits, context.isSnapshot);
     for (int index = 0; index < writes.size(); index++) {
+      Timestamp time = writes.get(index).cell().timestamp();
+      boolean isReceived = index >= knownCount && !isSeal;
       Cell tiedCell =
-          rules.findTieLoser(writes.get(index), cell -> findValue(key, cell.columnId(), cell));
+          rules.findTieLoser(
+              writes.get(index),
+              cell -> findValue(key, cell.columnId(), cell),
+              () -> isReceived ? sealedRows.listChanges(key, time) : List.of());
       if (tiedCell != null) {
         storeLoss(merged, new SiteWrite(tiedCell, null), ConflictRules.classifyTie(tiedCell));
         continue;

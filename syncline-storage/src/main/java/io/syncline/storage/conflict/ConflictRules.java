@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,10 +71,20 @@ final class ConflictRules {
   /**
    * Returns the cell that lost by value to one with the timestamp of {@code write}, or null. Only
    * two copies of one site write such cells.
+   *
+   * @param sealedRows gives the site's own changes, of which the clock may no longer have the cell
    */
-  @Nullable Cell findTieLoser(SiteWrite write, Function<Cell, Value> valueReader) {
+  @Nullable Cell findTieLoser(
+      SiteWrite write, Function<Cell, Value> valueReader, Supplier<List<RowState>> sealedRows) {
+    List<RowState> rows = states;
+    if (write.cell().value() != null
+        && listLaterWrites(write.cell(), states).stream()
+            .anyMatch(later -> later.replacedTime.equals(write.cell().timestamp()))) {
+      rows = new ArrayList<>(states);
+      rows.addAll(sealedRows.get());
+    }
     Cell first = null;
-    for (RowState state : states) {
+    for (RowState state : rows) {
       Cell cell = state.findCell(write.cell().columnId());
       // The table holds the derived value instead of that of a superseded cell.
       if (cell == null || !write.isSameWrite(cell) || isSuperseded(table, cell, state)) {

@@ -27,7 +27,7 @@ public final class DeliveryTimes {
    */
   private static final String DELIVERED_CLOCK = "delivered_clock";
 
-  /** A JSON array of {@code [startMillis, endMillis]}, in time order. */
+  /** A JSON array of {@code [startMillis, endMillis, deliveredClock]}, in time order. */
   private static final String OFFLINE_PERIODS = "offline_periods";
 
   /** Beyond this, the two oldest periods become one. */
@@ -84,6 +84,29 @@ public final class DeliveryTimes {
           metadata.setValue(DELIVERED_CLOCK, findAcknowledgedClock());
           metadata.setValue(HISTORY_MILLIS, deviceHistoryMillis);
         });
+  }
+
+  /**
+   * Call it in the transaction that stores the receipt of the batches from {@code firstSequence}.
+   * If a depot had lost them after their first delivery, other sites can have lacked them until
+   * now.
+   */
+  public void recordReceipt(long firstSequence, long nowMillis) {
+    long minClock =
+        database
+            .queryFirst(
+                "SELECT header FROM _syncline_sealed WHERE sequence = ?",
+                row -> readHeader(row).minClock(),
+                firstSequence)
+            .orElse(Long.MAX_VALUE);
+    long writeMillis = Timestamp.toEpochMillis(minClock);
+    if (minClock <= metadata.getLong(DELIVERED_CLOCK)
+        && nowMillis - writeMillis > 2 * (metadata.getLong(HISTORY_MILLIS) / MARGINS_PER_HISTORY)) {
+      addOfflinePeriod(new OfflinePeriod(writeMillis, nowMillis, 0));
+      database.execute(
+          "UPDATE _syncline_conflict SET kind = 'undetermined' WHERE kind = 'tracked' AND winner_clock NOT NULL AND clock >= ?",
+          minClock);
+    }
   }
 
   private long findAcknowledgedClock() {
@@ -146,6 +169,13 @@ public final class DeliveryTimes {
 
   /** Returns when the batch with {@code writeTime} was sealed, or 0 if the site lacks it. */
   private long findSealMillis(Timestamp writeTime) {
+    return database.queryLong(
+        "SELECT sealed_at FROM _syncline_sealed WHERE sequence = ?",
+        findSequence(database, writeTime));
+  }
+
+  /** Returns the sequence of the retained batch with {@code writeTime}, or 0. */
+  static long findSequence(Database database, Timestamp writeTime) {
     long low = database.queryLong("SELECT min(sequence) FROM _syncline_sealed");
     long high = database.queryLong("SELECT max(sequence) FROM _syncline_sealed");
     while (high > 0 && low <= high) {
@@ -162,8 +192,7 @@ public final class DeliveryTimes {
       } else if (writeTime.clock() > header.maxClock()) {
         low = header.sequence() + 1;
       } else {
-        return database.queryLong(
-            "SELECT sealed_at FROM _syncline_sealed WHERE sequence = ?", header.sequence());
+        return header.sequence();
       }
     }
     return 0;
@@ -185,9 +214,13 @@ public final class DeliveryTimes {
     periods.add(added);
     if (periods.size() > MAX_PERIOD_COUNT) {
       OfflinePeriod oldest = periods.remove(0);
+      OfflinePeriod next = periods.get(0);
       periods.set(
           0,
-          new OfflinePeriod(oldest.startMillis, periods.get(0).endMillis, oldest.deliveredClock));
+          new OfflinePeriod(
+              Math.min(oldest.startMillis, next.startMillis),
+              next.endMillis,
+              Math.min(oldest.deliveredClock, next.deliveredClock)));
     }
     metadata.setValue(
         OFFLINE_PERIODS,

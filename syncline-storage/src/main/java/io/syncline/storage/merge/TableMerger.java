@@ -11,6 +11,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.batch.MissedEdits;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.conflict.ConflictDetector;
+import io.syncline.storage.conflict.ReplacedTimes;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.row.TableWriter;
@@ -79,7 +80,7 @@ final class TableMerger implements AutoCloseable {
     RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
     RowResolver.Resolution resolution = resolveReceivedRow(change, clock, unsealedEdits);
     conflicts.examineReceivedRow(unfoldedChanges, clock, resolution.clock(), unsealedEdits);
-    writeResolution(change, resolution);
+    writeResolution(change, resolution, clock, unfoldedChanges);
   }
 
   /** Merges a change again, after an application has edited its row. */
@@ -88,7 +89,8 @@ final class TableMerger implements AutoCloseable {
     if (clock != null && unsealedEdits != null) {
       conflicts.cancelConflicts(clock, unsealedEdits);
     }
-    writeResolution(change, resolveReceivedRow(change, clock, unsealedEdits));
+    writeResolution(
+        change, resolveReceivedRow(change, clock, unsealedEdits), clock, List.of(change));
   }
 
   private RowResolver.Resolution resolveReceivedRow(
@@ -112,7 +114,7 @@ final class TableMerger implements AutoCloseable {
             hadShadowedRows && shadowedRows.containsRow(table.getId(), change.key()));
     conflicts.examineSealedRow(
         change, unfoldedChanges, clock, resolution.clock(), resolution.isShadowed());
-    writeResolution(change, resolution);
+    writeResolution(change, resolution, clock, unfoldedChanges);
   }
 
   /** Shows a shadowed row under its edits' current timestamps, and returns whether it has any. */
@@ -121,7 +123,7 @@ final class TableMerger implements AutoCloseable {
     RowState unsealedEdits = unsealedRows.findEdits(table, key);
     RowResolver.Resolution resolution = resolver.resolveShadowedRow(clock, unsealedEdits);
     conflicts.examineShadowedRow(clock, clock, unsealedEdits);
-    writeResolution(RowState.ofUpdate(key, List.of()), resolution);
+    writeResolution(RowState.ofUpdate(key, List.of()), resolution, clock, List.of());
     return resolution.isShadowed();
   }
 
@@ -133,11 +135,17 @@ final class TableMerger implements AutoCloseable {
     clocks.finish();
   }
 
-  private void writeResolution(RowState change, RowResolver.Resolution resolution) {
+  private void writeResolution(
+      RowState change,
+      RowResolver.Resolution resolution,
+      @Nullable RowState clock,
+      List<RowState> unfoldedChanges) {
     if (!writer.writeRow(change, resolution.operation())) {
       throw createWriteError("key=" + change.key());
     }
-    clocks.putClock(resolution.clock(), resolution.hasValues());
+    clocks.putClock(
+        ReplacedTimes.inheritTimes(resolution.clock(), clock, unfoldedChanges),
+        resolution.hasValues());
     if (table.getLineage().hasDerivedColumns()) {
       reportIgnoredWrites(change, resolution.clock());
     }
