@@ -5,11 +5,13 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * syncline_differences}.
  */
 public final class Differences {
+  /** In a larger row, a long value is shown only if a repair has replaced it. */
+  private static final int MAX_SHOWN_ROW_BYTES = 6 << 20;
+
+  private static final int MAX_SHORT_VALUE_BYTES = 2 << 10;
+
   private final Database database;
 
   public Differences(Database database) {
@@ -63,16 +70,22 @@ public final class Differences {
     RowVersion row = repair.compared();
     removeUnresolved(row.getReference());
     database.execute(
-        "INSERT INTO _syncline_difference VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        "INSERT INTO _syncline_difference VALUES (?, ?, ?, ?, ?, ?, ?, NULL, NULL)",
         repairedMillis,
         row.table().getId(),
         row.key().getBytes(),
         nowMillis,
         row.table().getName(),
         row.key().toString(),
-        repair.otherSiteName(),
-        formatValues(row),
-        formatValues(repair.other()));
+        repair.otherSiteName());
+    RowVersion other = repair.other();
+    List<Value> otherValues = other == null ? null : other.values();
+    storeValues(
+        "site_row",
+        row,
+        (index, value) ->
+            repairedMillis > 0 && (otherValues == null || !value.equals(otherValues.get(index))));
+    storeValues("other_row", other, (index, value) -> false);
   }
 
   public void removeUnresolved(RowReference row) {
@@ -108,7 +121,7 @@ public final class Differences {
         .map(
             first ->
                 Text.format(
-                    "this site differs from a depot in %s (first in table %s at key %s), and no log or other site shows which is right; see the view syncline_differences, then run 'syncline compare DIR --keep site' or '--keep depot'",
+                    "this site differs from a depot in %s (first in table %s at key %.200s), and no log or other site shows which is right; see the view syncline_differences, then run 'syncline compare DIR --keep site' or '--keep depot'",
                     formatRowCount(rows.size()),
                     catalog.getTable(first.tableId()).getName(),
                     first.key()));
@@ -134,18 +147,34 @@ public final class Differences {
     return rowCount + (rowCount == 1 ? " row" : " rows");
   }
 
-  /** Returns a list of SQL assignments, or null if there is no row. */
-  private static @Nullable String formatValues(@Nullable RowVersion row) {
+  /** Writes a list of SQL assignments to the newest difference, in parts that fit in the heap. */
+  private void storeValues(
+      String columnName, @Nullable RowVersion row, BiPredicate<Integer, Value> isReplaced) {
     if (row == null || row.values() == null) {
-      return null;
+      return;
     }
-    StringJoiner assignments = new StringJoiner(", ");
+    String sql =
+        Text.format(
+            "UPDATE _syncline_difference SET %1$s = coalesce(%1$s, '') || ? WHERE rowid = last_insert_rowid()",
+            columnName);
+    boolean isLarge = row.countValueBytes() > MAX_SHOWN_ROW_BYTES;
+    StringJoiner assignments = new StringJoiner("");
     for (int index = 0; index < row.values().size(); index++) {
-      assignments.add(
-          SqlText.quoteIdentifier(row.table().getCellColumns().get(index).name())
-              + " = "
-              + row.values().get(index));
+      if (assignments.length() > MAX_SHOWN_ROW_BYTES) {
+        database.execute(sql, assignments.toString());
+        assignments = new StringJoiner("");
+      }
+      Value value = row.values().get(index);
+      boolean isShown =
+          !isLarge
+              || value.getByteCount() <= MAX_SHORT_VALUE_BYTES
+              || isReplaced.test(index, value);
+      assignments
+          .add(index == 0 ? "" : ", ")
+          .add(SqlText.quoteIdentifier(row.table().getCellColumns().get(index).name()))
+          .add(" = ")
+          .add(isShown ? value.toString() : "(" + value.getByteCount() + " bytes)");
     }
-    return assignments.toString();
+    database.execute(sql, assignments.toString());
   }
 }

@@ -13,10 +13,12 @@ import io.syncline.core.value.Value;
 import io.syncline.storage.row.RowClockRecords;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
+import io.syncline.storage.row.ValueSpool;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,17 @@ public record RowVersion(
       values.forEach(value -> ValueCodec.writeValue(value, writer));
     }
     return writer.toByteArray();
+  }
+
+  /** Returns the size of the values in the table and in the clock. */
+  public long countValueBytes() {
+    return (clock == null ? 0 : ValueSpool.countValueBytes(clock))
+        + (values == null ? 0 : values.stream().mapToLong(Value::getByteCount).sum());
+  }
+
+  /** Returns whether {@code other} has an equal clock and equal values. */
+  public boolean hasSameContents(RowVersion other) {
+    return Objects.equals(clock, other.clock) && Objects.equals(values, other.values);
   }
 
   public RowReference getReference() {

@@ -19,7 +19,6 @@ import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.schema.definition.VersionDependentIndexes;
 import io.syncline.storage.sqlite.Database;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -96,8 +95,7 @@ public final class RowRepairer {
         && table.getName().equals(compared.table().getName())
         && table.getColumns().equals(compared.table().getColumns())
         && stores.unsealedRows.findEdits(table, compared.key()) == null
-        && Arrays.equals(
-            RowVersion.readVersion(database, table, compared.key()).encode(), compared.encode());
+        && RowVersion.readVersion(database, table, compared.key()).hasSameContents(compared);
   }
 
   private void applyRepair(RowRepair repair, MergeResult result) {

@@ -26,6 +26,7 @@ final class ComparisonConnection implements Link.Listener {
   private static final int MAX_SILENT_HEARTBEAT_COUNT = 4;
   private static final int MAX_WAITING_HEARTBEAT_COUNT = 120;
   private static final int MAX_RETRY_COUNT = 10;
+  private static final int MIN_FRAGMENT_PROTOCOL_VERSION = 3;
 
   private final NodeServices services;
   private final Link link;
@@ -33,6 +34,7 @@ final class ComparisonConnection implements Link.Listener {
   private final CompletableFuture<Void> handshake;
   private CompletableFuture<ComparisonReply> reply = new CompletableFuture<>();
   private ByteString history = ByteString.EMPTY;
+  private ByteString fragments = ByteString.EMPTY;
   private long collectedClock;
   private int waitingHeartbeatCount;
 
@@ -96,7 +98,8 @@ final class ComparisonConnection implements Link.Listener {
     reply = new CompletableFuture<>();
     history = ByteString.EMPTY;
     waitingHeartbeatCount = 0;
-    link.sendBulkFrame(Message.newBuilder().setComparisonRequest(request).build().toByteArray());
+    fragments = ByteString.EMPTY;
+    sendFrames(request);
     return reply.thenCompose(
         received -> {
           collectedClock = Math.max(collectedClock, received.getCollectedClock());
@@ -112,6 +115,29 @@ final class ComparisonConnection implements Link.Listener {
               .schedule(services.getSettings().heartbeatMillis() / 4, () -> delay.complete(true));
           return delay.thenCompose(unused -> sendRequest(request, retryCount - 1));
         });
+  }
+
+  private void sendFrames(ComparisonRequest request) {
+    boolean canFragment = link.getProtocolVersion() >= MIN_FRAGMENT_PROTOCOL_VERSION;
+    ComparisonRequest sent = request.toBuilder().setAcceptsFragments(canFragment).build();
+    if (!ComparisonMessages.exceedsFrame(sent)) {
+      sendFrame(sent);
+    } else if (canFragment) {
+      ComparisonMessages.forEachFragment(
+          sent,
+          (fragment, isContinued) ->
+              sendFrame(
+                  ComparisonRequest.newBuilder()
+                      .setFragment(fragment)
+                      .setIsContinued(isContinued)
+                      .build()));
+    } else {
+      throw new PostponedException("a key exceeds the size that the depot's release can compare");
+    }
+  }
+
+  private void sendFrame(ComparisonRequest request) {
+    link.sendBulkFrame(Message.newBuilder().setComparisonRequest(request).build().toByteArray());
   }
 
   void close() {
@@ -131,8 +157,12 @@ final class ComparisonConnection implements Link.Listener {
   private void receiveReply(ComparisonReply part) {
     waitingHeartbeatCount = 0;
     history = history.concat(part.getHistory());
+    fragments = fragments.concat(part.getFragment());
     if (!part.getIsContinued()) {
-      reply.complete(part.toBuilder().setHistory(history).build());
+      reply.complete(
+          fragments.isEmpty()
+              ? part.toBuilder().setHistory(history).build()
+              : ComparisonMessages.parseFragments(ComparisonReply.parser(), fragments));
     }
   }
 

@@ -1,8 +1,11 @@
 package io.syncline.sync.integrity;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowKey;
-import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.ContentScanner;
@@ -10,7 +13,15 @@ import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.sync.protocol.wire.ComparedRow;
 import io.syncline.sync.protocol.wire.ComparisonRequest;
+import io.syncline.sync.runtime.Transport;
+import io.syncline.sync.wire.ProtocolException;
+import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts rows to and from the messages of a comparison. */
@@ -23,7 +34,35 @@ final class ComparisonMessages {
   /** With {@link #TARGET_LIST_BYTES}, this stays below the limit of a frame. */
   private static final int MAX_VERSION_BYTES = 6 << 20;
 
+  /** Holds the largest value that an edit can write. */
+  private static final int MAX_FRAGMENTED_VERSION_BYTES = 40 << 20;
+
+  private static final int MIN_OMITTED_BYTES = 2 << 10;
+  private static final int FRAGMENT_BYTES = 256 << 10;
+
   private ComparisonMessages() {}
+
+  static boolean exceedsFrame(MessageLite body) {
+    return body.getSerializedSize() > Transport.MAX_FRAME_BYTES - 16;
+  }
+
+  /** Passes consecutive parts of the encoded {@code body}, each with whether another follows. */
+  static void forEachFragment(MessageLite body, BiConsumer<ByteString, Boolean> consumer) {
+    ByteString encoded = body.toByteString();
+    for (int start = 0; start < encoded.size(); start += FRAGMENT_BYTES) {
+      int end = Math.min(encoded.size(), start + FRAGMENT_BYTES);
+      consumer.accept(encoded.substring(start, end), end < encoded.size());
+    }
+  }
+
+  static <T> T parseFragments(Parser<T> parser, ByteString fragments) {
+    try {
+      return parser.parseFrom(fragments);
+    } catch (InvalidProtocolBufferException e) {
+      throw new ProtocolException(
+          "the fragments of a comparison message are malformed: " + e.getMessage());
+    }
+  }
 
   static int getBucket(ContentScanner.Entry entry) {
     return Math.floorMod(entry.rowHash(), BUCKET_COUNT);
@@ -47,20 +86,91 @@ final class ComparisonMessages {
     ComparedRow.Builder row =
         encodeReference(version.getReference())
             .setContentHash(version.toContents(collectedClock).computeHash());
-    List<Value> values = version.values();
-    if (values != null
-        && values.stream().mapToLong(Value::getByteCount).sum() > MAX_VERSION_BYTES) {
-      return row;
+    row.setVersion(encodeWithinLimit(version, MAX_VERSION_BYTES));
+    if (row.getVersion().isEmpty()) {
+      List<Value> values = Objects.requireNonNullElse(version.values(), List.of());
+      IntStream.range(0, values.size())
+          .filter(index -> values.get(index).getByteCount() >= MIN_OMITTED_BYTES)
+          .forEach(index -> row.putOmittedValueHashes(index, hashValue(values.get(index))));
+      setPartialVersion(row, version, MAX_VERSION_BYTES);
     }
-    byte[] encoded = version.encode();
-    return encoded.length > MAX_VERSION_BYTES ? row : row.setVersion(ByteString.copyFrom(encoded));
+    return row;
   }
 
-  /** Returns null for a row that was too large to send. */
-  static @Nullable RowVersion decodeVersion(Table table, ComparedRow row) {
-    return row.getVersion().isEmpty()
-        ? null
-        : RowVersion.decode(table, decodeReference(row).key(), row.getVersion().toByteArray());
+  /**
+   * Adds to {@code answer}, which encodes {@code version}, the omitted values that the peer lacks.
+   */
+  static void addMissingValues(
+      ComparedRow.Builder answer, RowVersion version, ComparedRow peerRow) {
+    Map.copyOf(answer.getOmittedValueHashesMap())
+        .forEach(
+            (index, hash) -> {
+              if (!hash.equals(peerRow.getOmittedValueHashesMap().get(index))) {
+                answer.removeOmittedValueHashes(index);
+              }
+            });
+    setPartialVersion(answer, version, MAX_FRAGMENTED_VERSION_BYTES);
+  }
+
+  private static void setPartialVersion(
+      ComparedRow.Builder row, RowVersion version, int maxByteCount) {
+    List<Value> values = version.values();
+    RowVersion partial =
+        new RowVersion(
+            version.table(),
+            version.key(),
+            version.clock(),
+            values == null
+                ? null
+                : IntStream.range(0, values.size())
+                    .mapToObj(
+                        index ->
+                            row.containsOmittedValueHashes(index) ? Value.NULL : values.get(index))
+                    .toList());
+    row.setPartialVersion(encodeWithinLimit(partial, maxByteCount));
+  }
+
+  /** Returns no bytes if the encoding exceeds {@code maxByteCount}. */
+  private static ByteString encodeWithinLimit(RowVersion version, int maxByteCount) {
+    if (version.countValueBytes() > maxByteCount) {
+      return ByteString.EMPTY;
+    }
+    byte[] encoded = version.encode();
+    return encoded.length > maxByteCount ? ByteString.EMPTY : ByteString.copyFrom(encoded);
+  }
+
+  private static ByteString hashValue(Value value) {
+    MessageDigest digest = Hash.createDigest();
+    digest.update((byte) (value instanceof Value.TextValue ? 0 : 1));
+    return ByteString.copyFrom(digest.digest(((Value.BytesValue) value).getBytes()));
+  }
+
+  /**
+   * Returns the peer's version of the row of {@code own}, or null if a part of it was too large to
+   * send.
+   */
+  static @Nullable RowVersion decodeVersion(RowVersion own, ComparedRow row) {
+    ByteString encoded = row.getVersion().isEmpty() ? row.getPartialVersion() : row.getVersion();
+    if (encoded.isEmpty()) {
+      return null;
+    }
+    RowVersion version =
+        RowVersion.decode(own.table(), decodeReference(row).key(), encoded.toByteArray());
+    if (version.values() == null) {
+      return version;
+    }
+    List<Value> values = new ArrayList<>(version.values());
+    for (int index = 0; index < values.size(); index++) {
+      if (row.containsOmittedValueHashes(index)) {
+        Value ownValue = own.values() == null ? Value.NULL : own.values().get(index);
+        if (ownValue.getByteCount() < MIN_OMITTED_BYTES
+            || !hashValue(ownValue).equals(row.getOmittedValueHashesOrThrow(index))) {
+          return null;
+        }
+        values.set(index, ownValue);
+      }
+    }
+    return new RowVersion(version.table(), version.key(), version.clock(), values);
   }
 
   /**

@@ -164,10 +164,13 @@ final class ComparisonResponder {
       votes.recordVote(row, answer.getContentHash(), peer, peerRow.getContentHash());
     }
     if (answer.getContentHash() == peerRow.getContentHash()) {
-      listRow(answer.clearVersion(), reply::addRows);
+      listRow(answer.clearVersion().clearPartialVersion(), reply::addRows);
       return;
     }
     boolean exceedsFrame = answer.getVersion().isEmpty();
+    if (exceedsFrame && request.getAcceptsFragments()) {
+      ComparisonMessages.addMissingValues(answer, version, peerRow);
+    }
     decideRow(
         version,
         peerRow,
@@ -184,7 +187,7 @@ final class ComparisonResponder {
   private void decideRow(
       RowVersion version, ComparedRow peerRow, RowState loggedWrites, ComparedRow.Builder answer) {
     RowReference row = version.getReference();
-    RowVersion peerVersion = ComparisonMessages.decodeVersion(version.table(), peerRow);
+    RowVersion peerVersion = ComparisonMessages.decodeVersion(version, peerRow);
     if (peerVersion == null) {
       disputedRows.add(row);
       return;
@@ -214,7 +217,7 @@ final class ComparisonResponder {
               version,
               peerVersion.keepEqualClock(version, request.getCollectedClock()),
               peer.name()));
-      answer.clearVersion().setContentHash(peerRow.getContentHash());
+      answer.clearVersion().clearPartialVersion().setContentHash(peerRow.getContentHash());
       return;
     }
     disputedRows.add(row);

@@ -15,6 +15,7 @@ import io.syncline.sync.site.Site;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.ProtocolException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +29,19 @@ public final class ComparisonServer {
   private static final int MAX_QUEUED_REQUEST_COUNT = 8;
   private static final int HISTORY_PART_BYTES = 256 << 10;
 
+  /** The limit for the unanswered fragments of all sessions. A request has up to two large keys. */
+  private static final int MAX_FRAGMENT_BYTES = 72 << 20;
+
   private final NodeServices services;
   private final ContentComparer comparer;
   private final LongSupplier roundCount;
   private final StorageWorker<Readers> worker;
   private final RowVotes votes = new RowVotes();
   private int queuedRequestCount;
+  private long fragmentByteCount;
+
+  /** The only link that may have the fragments of a reply in its send queue. */
+  private @Nullable Link fragmentedLink;
 
   private record Readers(Replica replica, StreamLog log) {
     static Readers open(Site site) {
@@ -81,22 +89,36 @@ public final class ComparisonServer {
   public void addSession(Link link) {
     link.setListener(
         new Link.Listener() {
+          private ByteString fragments = ByteString.EMPTY;
+
           @Override
           public void onMessage(Message message) {
             if (!message.hasComparisonRequest()) {
               throw ProtocolException.forUnexpectedMessage(message);
             }
-            if (message.getComparisonRequest().hasHistoryQuery()) {
-              answerHistoryQuery(link, message.getComparisonRequest().getHistoryQuery());
+            ComparisonRequest request = message.getComparisonRequest();
+            if (request.getFragment().isEmpty()) {
+              sendAnswer(link, request, 0);
               return;
             }
-            link.suspendUntil(
-                answerRequest(link.getPeer(), message.getComparisonRequest()),
-                reply -> link.send(Message.newBuilder().setComparisonReply(reply)));
+            fragments = fragments.concat(request.getFragment());
+            fragmentByteCount += request.getFragment().size();
+            if (fragmentByteCount > MAX_FRAGMENT_BYTES) {
+              throw new ProtocolException(
+                  "the fragmented comparison requests exceed " + MAX_FRAGMENT_BYTES + " bytes");
+            } else if (!request.getIsContinued()) {
+              ComparisonRequest assembled =
+                  ComparisonMessages.parseFragments(ComparisonRequest.parser(), fragments);
+              int byteCount = fragments.size();
+              fragments = ByteString.EMPTY;
+              sendAnswer(link, assembled, byteCount);
+            }
           }
 
           @Override
-          public void onClose(@Nullable RuntimeException failure) {}
+          public void onClose(@Nullable RuntimeException failure) {
+            fragmentByteCount -= fragments.size();
+          }
         });
   }
 
@@ -104,16 +126,66 @@ public final class ComparisonServer {
     return worker.close();
   }
 
-  /** A round waits for the answer, so it is never postponed. */
-  private void answerHistoryQuery(Link link, ByteString query) {
+  /**
+   * Subtracts {@code reservedByteCount} from {@link #fragmentByteCount} once the answer is
+   * computed.
+   */
+  private void sendAnswer(Link link, ComparisonRequest request, int reservedByteCount) {
+    BiConsumer<Object, Throwable> release =
+        (answer, failure) -> fragmentByteCount -= reservedByteCount;
+    if (request.hasHistoryQuery()) {
+      answerHistoryQuery(link, request.getHistoryQuery(), release);
+      return;
+    }
     link.suspendUntil(
-        worker.submit(
-            readers ->
-                HistoryQuery.answerQuery(
-                    query.toByteArray(),
-                    readers.replica().getDatabase(),
-                    readers.replica().getSchema(),
-                    readers.replica().getOutbox())),
+        answerRequest(link.getPeer(), request).whenComplete(release),
+        reply -> {
+          if (!ComparisonMessages.exceedsFrame(reply)) {
+            link.send(Message.newBuilder().setComparisonReply(reply));
+          } else if (!request.getAcceptsFragments()) {
+            sendPart(
+                link,
+                ComparisonReply.newBuilder()
+                    .setPostponement(
+                        "a key exceeds the size that this site's release can compare"));
+          } else if (fragmentedLink != null
+              && fragmentedLink.isOpen()
+              && !fragmentedLink.isWritable()) {
+            sendPart(
+                link,
+                ComparisonReply.newBuilder()
+                    .setPostponement("the depot is sending another large row"));
+          } else {
+            fragmentedLink = link;
+            ComparisonMessages.forEachFragment(
+                reply,
+                (fragment, isContinued) ->
+                    sendPart(
+                        link,
+                        ComparisonReply.newBuilder()
+                            .setFragment(fragment)
+                            .setIsContinued(isContinued)));
+          }
+        });
+  }
+
+  private static void sendPart(Link link, ComparisonReply.Builder part) {
+    link.sendBulkFrame(Message.newBuilder().setComparisonReply(part).build().toByteArray());
+  }
+
+  /** A round waits for the answer, so it is never postponed. */
+  private void answerHistoryQuery(
+      Link link, ByteString query, BiConsumer<Object, Throwable> onComputed) {
+    link.suspendUntil(
+        worker
+            .submit(
+                readers ->
+                    HistoryQuery.answerQuery(
+                        query.toByteArray(),
+                        readers.replica().getDatabase(),
+                        readers.replica().getSchema(),
+                        readers.replica().getOutbox()))
+            .whenComplete(onComputed),
         history -> {
           for (int start = 0; start < history.length; start += HISTORY_PART_BYTES) {
             int length = Math.min(HISTORY_PART_BYTES, history.length - start);
@@ -121,7 +193,7 @@ public final class ComparisonServer {
                 ComparisonReply.newBuilder()
                     .setHistory(ByteString.copyFrom(history, start, length))
                     .setIsContinued(start + length < history.length);
-            link.sendBulkFrame(Message.newBuilder().setComparisonReply(part).build().toByteArray());
+            sendPart(link, part);
           }
         });
   }

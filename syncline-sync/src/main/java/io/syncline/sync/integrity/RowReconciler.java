@@ -182,7 +182,7 @@ final class RowReconciler {
       return Optional.of(new RowRepair(RowRepair.Action.UNLIST, version, null, depotName))
           .filter(unused -> local.unresolvedRows().contains(row));
     }
-    RowVersion other = ComparisonMessages.decodeVersion(version.table(), answer);
+    RowVersion other = ComparisonMessages.decodeVersion(version, answer);
 
     List<SiteIdentity> voters = new ArrayList<>(List.of(depot));
     if (earlier != null
