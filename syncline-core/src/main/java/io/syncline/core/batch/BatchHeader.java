@@ -19,7 +19,8 @@ import io.syncline.core.util.Text;
  * @param formatVersion a batch keeps the version that sealed it, because its hash covers its bytes
  * @param sequence the position in the site's chain, from 1; a restored site reuses positions
  * @param predecessor the hash of the batch at {@code sequence - 1}; {@link Hash#ZERO} for the first
- * @param predecessorClock the predecessor's {@code maxClock}
+ * @param predecessorClock the predecessor's {@code maxClock}, or the result of {@link
+ *     ChainHead#withForkClock}
  * @param requiredVersion the oldest schema version that fits every edit
  * @param editCount the number of row-level edits before folding
  * @param decodedByteCount the size of the body after decompression

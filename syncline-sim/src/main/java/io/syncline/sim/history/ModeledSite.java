@@ -15,14 +15,16 @@ import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.HeldBatches;
-import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A replica together with the state that the model expects of it. Each operation updates both. */
@@ -297,7 +299,19 @@ final class ModeledSite implements AutoCloseable {
       log.addTraceLine("  restored row clocks from " + sources.restoreHistory(this));
       driver.replayQuarantine();
     }
-    received.setDeferredHashes(version == latestVersion ? Set.of() : findDeferredHashes());
+    Set<Hash> deferredHashes =
+        new HashSet<>(version == latestVersion ? Set.of() : findDeferredHashes());
+    Map<Hash, Hash> awaitedWrites = new HashMap<>();
+    getReplica()
+        .getDatabase()
+        .forEachRow(
+            "SELECT hash, predecessor FROM _syncline_held WHERE is_blocked AND substr(predecessor, 1, 5) = zeroblob(5)",
+            row -> awaitedWrites.put(row.getHash(0), row.getHash(1)));
+    deferredHashes.addAll(awaitedWrites.keySet());
+    received.setDeferredHashes(deferredHashes);
+    awaitedWrites
+        .values()
+        .forEach(write -> received.checkWriteUnapplied((int) write.high(), write.low(), version));
     List<SealedBatch> appliedBatches = received.findApplicableBatches(version);
     appliedClock = SealedBatch.findMaxClock(appliedBatches);
     compareTables(appliedBatches);
@@ -306,10 +320,10 @@ final class ModeledSite implements AutoCloseable {
         droppedValueChecker.checkDroppedValues(getReplica(), appliedBatches));
     long heldEditCount =
         getReplica().getStatus().quarantinedEditCount()
-            - getReplica().getQuarantine().listGroups().stream()
-                .filter(group -> group.reason().equals("missing_row"))
-                .mapToLong(Quarantine.Group::count)
-                .sum();
+            - getReplica()
+                .getDatabase()
+                .queryLong(
+                    "SELECT count(*) FROM _syncline_pending_update WHERE EXISTS (SELECT 1 FROM _syncline_held)");
     if (heldEditCount != received.countHeldEdits(version)) {
       throw new PropertyViolationException(
           Text.format(

@@ -2,6 +2,7 @@ package io.syncline.sim.history;
 
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -57,6 +58,25 @@ final class ReceivedBatches {
       }
     }
     return applicableBatches;
+  }
+
+  /** Fails if a batch is held for a write that an applicable batch has. */
+  void checkWriteUnapplied(int siteId, long clock, int schemaVersion) {
+    for (SealedBatch batch : findApplicableBatches(schemaVersion)) {
+      BatchHeader header = batch.batch().header();
+      if (header.siteId() == siteId
+          && (header.maxClock() == clock || (header.maxClock() > clock && !hasFork(siteId)))) {
+        throw new PropertyViolationException(
+            Text.format("a held batch awaits clock=%d, but %s is applicable", clock, batch));
+      }
+    }
+  }
+
+  private boolean hasFork(int siteId) {
+    return batchesByHash.values().stream()
+        .map(batch -> batch.batch().header())
+        .anyMatch(
+            header -> header.siteId() == siteId && header.getPredecessorHead().getForkClock() != 0);
   }
 
   long countHeldEdits(int schemaVersion) {

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Records which batches were applied, to skip duplicates and to apply each chain in order. Batches
@@ -109,7 +110,40 @@ public final class AppliedBatches {
 
   /** Returns whether the predecessor is applied, skipped or does not exist. */
   public boolean isPredecessorApplied(BatchHeader header) {
-    return isChainApplied(header.siteId(), header.getPredecessorHead());
+    if (header.sequence() == 1) {
+      return true;
+    }
+    AppliedChain chain = readChain(header.siteId());
+    return chain.containsHash(header.predecessor())
+        // The floor also covers the batches of a fork.
+        || (chain.coversHead(header.getPredecessorHead())
+            && !new HeldBatches(database).contains(header.predecessor()))
+        || isSkipped(header.siteId(), header.predecessor());
+  }
+
+  /** Returns whether the batch at a {@link ChainHead#getForkClock} is applied. */
+  public boolean isForkApplied(int siteId, long forkClock) {
+    return readChain(siteId).coversFork(forkClock);
+  }
+
+  /**
+   * Returns the greatest clock of the recent batches that another copy of this site sealed, or 0.
+   */
+  public long findForkClock(int ownSiteId) {
+    SealedBatches sealed = new SealedBatches(database);
+    long headSequence = sealed.getChainHead().sequence();
+    List<ChainHead> entries = readChain(ownSiteId).listEntries();
+    Map<Long, Long> countsBySequence =
+        entries.stream().collect(Collectors.groupingBy(ChainHead::sequence, Collectors.counting()));
+    return entries.stream()
+        .filter(
+            entry ->
+                entry.sequence() > headSequence
+                    || (countsBySequence.getOrDefault(entry.sequence(), 0L) > 1
+                        && !sealed.canContain(entry)))
+        .mapToLong(ChainHead::maxClock)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether the batch at {@code head} is applied, skipped or does not exist. */
@@ -236,6 +270,7 @@ public final class AppliedBatches {
         "SELECT site_id, hash FROM _syncline_skipped",
         row -> recordSkipped(row.getInt(0), row.getHash(1)));
     advanceVector(new AppliedBatches(source).getVector());
+    new AwaitedWrites(database).unblockAllDependents();
   }
 
   /** Returns the sites of which this file has applied a batch that {@code other} may lack. */

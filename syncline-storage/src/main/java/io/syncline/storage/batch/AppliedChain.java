@@ -4,6 +4,7 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.row.Timestamp;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -96,8 +97,19 @@ final class AppliedChain {
   /** Returns whether {@code head} is an entry, or follows no forgotten one in sequence or clock. */
   boolean coversHead(ChainHead head) {
     return containsHash(head.hash())
-        || (head.sequence() <= floorSequence && head.maxClock() <= floorClock)
-        || head.maxClock() <= version1FloorClock;
+        || (head.sequence() <= floorSequence && head.getClockLowerBound() <= floorClock)
+        || head.getClockLowerBound() <= version1FloorClock;
+  }
+
+  /** Takes a {@link ChainHead#getForkClock}. */
+  boolean coversFork(long forkClock) {
+    return forkClock <= Math.max(floorClock, version1FloorClock)
+        || entries.values().stream()
+            .anyMatch(entry -> (entry.maxClock() & ~Timestamp.MAX_COUNTER) == forkClock);
+  }
+
+  List<ChainHead> listEntries() {
+    return List.copyOf(entries.values());
   }
 
   /**

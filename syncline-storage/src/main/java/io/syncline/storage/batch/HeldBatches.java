@@ -16,10 +16,11 @@ import java.util.function.LongConsumer;
 /**
  * Stores received batches that cannot apply yet, as they arrived.
  *
- * <p>{@code is_blocked} means that the predecessor is not applied. Only format version 1 sets
- * {@code is_early}, and nothing reads it. An {@code error} stands until the database's schema
- * changes or an operator retries it. {@code history_state} is 1 while the collected clocks of the
- * batch's rows are being restored, and 2 once they are.
+ * <p>{@code is_blocked} means that the predecessor is not applied. Once it is, {@code predecessor}
+ * can name an {@link AwaitedWrites awaited write} instead. Only format version 1 sets {@code
+ * is_early}, and nothing reads it. An {@code error} stands until the database's schema changes or
+ * an operator retries it. {@code history_state} is 1 while the collected clocks of the batch's rows
+ * are being restored, and 2 once they are.
  */
 public final class HeldBatches {
   private static final String NEEDS_HISTORY_SQL =
@@ -42,6 +43,8 @@ public final class HeldBatches {
       """
       CASE WHEN error NOT NULL AND error_cookie = ?2 THEN 'apply_error'
         WHEN required_version > ?1 THEN 'schema_version'
+        WHEN is_blocked AND substr(predecessor, 1, 5) = zeroblob(5)
+          AND hex(substr(predecessor, 1, 8)) != printf('%016X', site_id) THEN 'missing_row'
         WHEN is_blocked THEN 'predecessor' WHEN"""
           + NEEDS_HISTORY_SQL
           + " THEN 'history' ELSE 'ready' END";
@@ -65,7 +68,13 @@ public final class HeldBatches {
 
   /** Selects the batches whose predecessor is neither applied nor held. */
   static final String MISSING_PREDECESSORS_SQL =
-      " FROM _syncline_held WHERE is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held)";
+      " FROM _syncline_held WHERE is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held)"
+          + " AND NOT EXISTS (SELECT 1 FROM (SELECT site_id AS author, max(max_clock) AS high FROM _syncline_held GROUP BY 1) WHERE author != site_id AND "
+          + AwaitedWrites.formatAwaitedCondition("author", "0", "high")
+          + ")"
+          + " AND NOT EXISTS (SELECT 1 FROM (SELECT site_id AS author, max_clock AS high FROM _syncline_held) WHERE author = site_id AND "
+          + AwaitedWrites.formatAwaitedCondition("author", "high", "high")
+          + ")";
 
   private static final String SELECT = "SELECT header, hash FROM _syncline_held ";
 
@@ -152,6 +161,9 @@ public final class HeldBatches {
         isBlocked,
         header.minClock());
     new Metadata(database).addToCounter("held_edit_count", header.editCount());
+    if (batch.isEnvelope()) {
+      new AwaitedWrites(database).unblockAllDependents();
+    }
     return true;
   }
 
@@ -308,13 +320,15 @@ public final class HeldBatches {
   private static String formatChainQuery(String columns) {
     return Text.format(
         """
-        WITH RECURSIVE chain(id, head, author) AS (
-          SELECT rowid, hash, site_id FROM _syncline_held WHERE NOT is_blocked AND %s IN ('history', 'ready')
-          UNION ALL SELECT _syncline_held.rowid, hash, site_id FROM chain JOIN _syncline_held
+        WITH RECURSIVE chain(id, head, author, high) AS (
+          SELECT rowid, hash, site_id, max_clock FROM _syncline_held WHERE NOT is_blocked AND %s IN ('history', 'ready')
+          UNION SELECT _syncline_held.rowid, hash, site_id, max_clock FROM chain CROSS JOIN _syncline_held
             ON predecessor = head AND site_id = author WHERE is_blocked AND required_version <= ?1
+          UNION SELECT _syncline_held.rowid, hash, site_id, max_clock FROM chain CROSS JOIN _syncline_held
+            ON %s WHERE is_blocked AND required_version <= ?1
           LIMIT ?3)
         SELECT %s FROM chain CROSS JOIN _syncline_held ON _syncline_held.rowid = id""",
-        REASON_SQL, columns);
+        REASON_SQL, AwaitedWrites.formatAwaitedCondition("author", "0", "high"), columns);
   }
 
   public boolean hasBatchesAfterVersion(int schemaVersion) {

@@ -5,6 +5,7 @@ import io.syncline.core.batch.BatchBuilder;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.row.Cell;
 import io.syncline.core.schema.Catalog;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.BodySpool;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.conflict.ReplacedTimeAnnotator;
@@ -50,6 +51,7 @@ final class EncodedEdits implements AutoCloseable {
   private final BodySpool spool;
   private final ReadPosition position;
   private final ChainHead predecessor;
+  private final long forkClock;
   private ChainHead head;
   private long lastSequence;
   private @Nullable BatchBuilder builder;
@@ -66,6 +68,7 @@ final class EncodedEdits implements AutoCloseable {
     position = source.outbox().createPosition(sealedPosition);
     predecessor = new SealedBatches(source.database()).getChainHead();
     head = predecessor;
+    forkClock = new AppliedBatches(source.database()).findForkClock(source.siteId());
   }
 
   List<Batch> getBatches() {
@@ -179,7 +182,11 @@ final class EncodedEdits implements AutoCloseable {
     }
     long schemaHash = source.schema().getSchemaHash(finished.getSchemaVersion());
     Batch batch =
-        finished.buildBatch(source.siteId(), head, schemaHash, () -> spool.openRange(bodyStart));
+        finished.buildBatch(
+            source.siteId(),
+            batches.isEmpty() ? head.withForkClock(forkClock) : head,
+            schemaHash,
+            () -> spool.openRange(bodyStart));
     batches.add(batch);
     head = batch.toChainHead();
     bodyStart = spool.getSize();

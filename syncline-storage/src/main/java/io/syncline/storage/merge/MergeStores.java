@@ -4,6 +4,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.DiscardedWrites;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.HeldBatches;
@@ -33,6 +34,7 @@ final class MergeStores {
   final UnsealedRows unsealedRows;
   final AppliedBatches applied;
   final HeldBatches held;
+  final AwaitedWrites awaited;
   final DroppedValues dropped;
   final MissedEdits missed;
   final DiscardedWrites discarded;
@@ -72,6 +74,7 @@ final class MergeStores {
     unsealedRows = liveUnsealedRows != null ? liveUnsealedRows : new UnsealedRows(database, outbox);
     applied = new AppliedBatches(database);
     held = new HeldBatches(database);
+    awaited = new AwaitedWrites(database);
     dropped = new DroppedValues(database);
     missed = new MissedEdits(database, siteId, clock);
     discarded = new DiscardedWrites(database, siteId, clock);

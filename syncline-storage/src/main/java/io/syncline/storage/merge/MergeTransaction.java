@@ -4,6 +4,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.UnverifiedBatches;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies or holds received batches inside one transaction. */
 final class MergeTransaction {
@@ -26,7 +28,8 @@ final class MergeTransaction {
   private final Map<Integer, Long> schemaHashes = new HashMap<>();
 
   /** A batch that cannot apply yet. */
-  private record HeldBatch(Batch batch, boolean isBlocked, boolean isFit) {}
+  private record HeldBatch(
+      Batch batch, boolean isBlocked, boolean isFit, @Nullable Timestamp awaitedTime) {}
 
   MergeTransaction(MergeStores stores) {
     this.stores = stores;
@@ -43,9 +46,11 @@ final class MergeTransaction {
    * @param batches each site's in chain order
    * @param blockedSiteListener receives the sites whose batch waits only for a predecessor
    */
-  List<Batch> selectApplicableBatches(List<Batch> batches, Consumer<Integer> blockedSiteListener) {
+  List<Batch> selectApplicableBatches(
+      List<Batch> batches, WriteDependencies dependencies, Consumer<Integer> blockedSiteListener) {
     return selectBatches(
         batches,
+        dependencies,
         held -> {
           BatchHeader header = held.batch().header();
           if (stores.held.holdBatch(held.batch(), held.isBlocked())) {
@@ -54,15 +59,20 @@ final class MergeTransaction {
               blockedSiteListener.accept(header.siteId());
             }
           }
+          if (held.awaitedTime() != null) {
+            stores.awaited.awaitWrite(held.batch().hash(), held.awaitedTime());
+          }
         });
   }
 
   /** Like {@link #selectApplicableBatches}, but only reports the batches that it would hold. */
-  List<Batch> previewSelection(List<Batch> batches, Consumer<Batch> inapplicableListener) {
-    return selectBatches(batches, held -> inapplicableListener.accept(held.batch()));
+  List<Batch> previewSelection(
+      List<Batch> batches, WriteDependencies dependencies, Consumer<Batch> inapplicableListener) {
+    return selectBatches(batches, dependencies, held -> inapplicableListener.accept(held.batch()));
   }
 
-  private List<Batch> selectBatches(List<Batch> batches, Consumer<HeldBatch> holder) {
+  private List<Batch> selectBatches(
+      List<Batch> batches, WriteDependencies dependencies, Consumer<HeldBatch> holder) {
     List<Batch> applicable = new ArrayList<>(batches.size());
     // A duplicate has the same sequence, and a predecessor the one before.
     Map<Integer, Deque<Batch>> lastSelectedBySite = new HashMap<>();
@@ -82,11 +92,13 @@ final class MergeTransaction {
       boolean isPredecessorSelected = containsHash(lastSelected, header.predecessor());
       boolean isBlocked = !isPredecessorSelected && !stores.applied.isPredecessorApplied(header);
       boolean isFit = header.requiredVersion() <= catalog.getVersion();
-      if (isFit && !isBlocked && !horizon.excludesBatch(batch)) {
+      boolean isReady = isFit && !isBlocked && !horizon.excludesBatch(batch);
+      Timestamp awaitedTime = isReady ? dependencies.trySelectBatch(batch) : null;
+      if (isReady && awaitedTime == null) {
         applicable.add(batch);
         lastSelected.add(batch);
       } else {
-        holder.accept(new HeldBatch(batch, isBlocked, isFit));
+        holder.accept(new HeldBatch(batch, isBlocked, isFit, awaitedTime));
       }
     }
     return applicable;
@@ -143,6 +155,11 @@ final class MergeTransaction {
 
       if (hasHeldBatches) {
         stores.held.releaseBatch(batch.header().siteId(), batch.hash());
+        if (batch.isEnvelope()) {
+          stores.awaited.unblockAllDependents();
+        } else {
+          stores.awaited.unblockDependents(batch.header().siteId(), batch.header().maxClock());
+        }
       }
       result.addAppliedEdits(batch.header().editCount());
       maxClock = Math.max(maxClock, batch.header().maxClock());

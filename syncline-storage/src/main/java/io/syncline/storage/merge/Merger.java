@@ -5,6 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.PageWriter;
@@ -47,6 +48,7 @@ public final class Merger implements AutoCloseable {
   private static final long MAX_REPLAY_EDIT_COUNT = 500_000;
 
   private static final int EDITS_PER_FRAME = 3;
+  private static final String INDIVISIBLE_REASON = "the late edits are too many for one plan";
 
   private final MergeStores stores;
   private final WriteScheduler scheduler;
@@ -60,14 +62,22 @@ public final class Merger implements AutoCloseable {
 
   private int liveSchemaVersion;
 
+  /** Whether the running replay has found that a batch must await a write. */
+  private boolean hasBlockedBatch;
+
   /**
    * Batches to merge, each site's in chain order.
    *
    * @param streamOffsets the applied vector once all of them are applied or held
    * @param isReplay whether they come from the quarantine
+   * @param requiredClocks the result of {@link RowDependencies#findRequiredClocks}
    */
   private record Request(
-      List<Batch> batches, MergeStart mergeStart, Map<Long, Long> streamOffsets, boolean isReplay) {
+      List<Batch> batches,
+      MergeStart mergeStart,
+      Map<Long, Long> streamOffsets,
+      boolean isReplay,
+      Map<Hash, Map<Integer, Long>> requiredClocks) {
     /**
      * Passes consecutive parts, whose sizes {@code sizer} chooses. The last one has the offsets.
      */
@@ -80,7 +90,8 @@ public final class Merger implements AutoCloseable {
                 batches.subList(start, end),
                 mergeStart,
                 end == batches.size() ? streamOffsets : Map.of(),
-                isReplay));
+                isReplay,
+                requiredClocks));
         start = end;
       } while (start < batches.size());
     }
@@ -145,15 +156,41 @@ public final class Merger implements AutoCloseable {
 
   public MergeResult mergeBatches(
       List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
-    return mergeInOrder(new Request(sortChains(batches), start, streamOffsets, false));
+    return mergeInOrder(createRequest(sortChains(batches), start, streamOffsets, false));
   }
 
   public MergeResult replayBatches() {
-    MergeStart start = MergeStart.readState(stores.database);
-    List<Batch> batches = stores.database.callInSnapshot(this::selectReplayBatches);
-    return batches.isEmpty()
-        ? new MergeResult()
-        : mergeInOrder(new Request(batches, start, Map.of(), true));
+    MergeResult result;
+    do {
+      hasBlockedBatch = false;
+      MergeStart start = MergeStart.readState(stores.database);
+      List<Batch> batches = stores.database.callInSnapshot(this::selectReplayBatches);
+      result =
+          batches.isEmpty()
+              ? new MergeResult()
+              : mergeInOrder(createRequest(batches, start, Map.of(), true));
+    } while (hasBlockedBatch && !result.hasProgress());
+    return result;
+  }
+
+  private Request createRequest(
+      List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets, boolean isReplay) {
+    Map<Hash, Map<Integer, Long>> requiredClocks =
+        stores.database.callInSnapshot(
+            () -> new RowDependencies(stores, batches).findRequiredClocks());
+    // A batch is later than those that its author had merged.
+    List<Batch> ordered =
+        requiredClocks.isEmpty()
+            ? batches
+            : sortChains(
+                batches.stream()
+                    .sorted(Comparator.comparingLong(batch -> batch.header().maxClock()))
+                    .toList());
+    return new Request(ordered, start, streamOffsets, isReplay, requiredClocks);
+  }
+
+  private WriteDependencies trackDependencies(Request request) {
+    return new WriteDependencies(stores, request.requiredClocks());
   }
 
   public boolean compactRowClocks() {
@@ -195,7 +232,12 @@ public final class Merger implements AutoCloseable {
   private MergeResult mergeInOrder(Request request) {
     MergeResult result = new MergeResult();
     try {
-      request.forEachPart(PlanMemory::countFittingBatches, part -> mergePart(part, result));
+      if (PlanMemory.countFittingBatches(request.batches()) < request.batches().size()
+          && isIndivisible(request)) {
+        mergeWithSql(request, INDIVISIBLE_REASON, result);
+      } else {
+        request.forEachPart(PlanMemory::countFittingBatches, part -> mergePart(part, result));
+      }
     } catch (MergeStart.OutdatedException e) {
       LOGGER.debug("the replica was replaced or restored during a merge", e);
     }
@@ -209,7 +251,11 @@ public final class Merger implements AutoCloseable {
           .or(() -> tryPageWriter(part, result))
           .ifPresent(reason -> mergeWithSql(part, reason, result));
     } catch (PlanTooLargeException | PlanMemory.TooManyRowsException e) {
-      part.forEachHalf(half -> mergePart(half, result));
+      if (isIndivisible(part)) {
+        mergeWithSql(part, INDIVISIBLE_REASON, result);
+      } else {
+        part.forEachHalf(half -> mergePart(half, result));
+      }
     }
   }
 
@@ -224,10 +270,12 @@ public final class Merger implements AutoCloseable {
               : stores.database.callInSnapshot(
                   () ->
                       new MergeTransaction(stores)
-                          .previewSelection(request.batches(), inapplicable::add));
+                          .previewSelection(
+                              request.batches(), trackDependencies(request), inapplicable::add));
       if (!inapplicable.isEmpty()) {
         mergeWithSql(
-            new Request(inapplicable, request.mergeStart(), Map.of(), false),
+            new Request(
+                inapplicable, request.mergeStart(), Map.of(), false, request.requiredClocks()),
             "the edits cannot apply yet",
             result);
       }
@@ -293,14 +341,15 @@ public final class Merger implements AutoCloseable {
     return transaction.getResult();
   }
 
+  /** Below the horizon, a later held batch can hide the timestamp that an earlier one loses to. */
+  private boolean isIndivisible(Request request) {
+    return request.isReplay()
+        && request.batches().stream().anyMatch(Horizon.readHorizon(stores.database)::excludesBatch);
+  }
+
   private void mergeWithSql(Request request, String reason, MergeResult result) {
-    // Below the horizon, a later held batch can hide the timestamp that an earlier one loses to.
-    boolean isIndivisible =
-        request.isReplay()
-            && request.batches().stream()
-                .anyMatch(Horizon.readHorizon(stores.database)::excludesBatch);
     request.forEachPart(
-        isIndivisible ? List::size : sizer::countFittingBatches,
+        isIndivisible(request) ? List::size : sizer::countFittingBatches,
         part -> mergeOrSplit(part, reason, result));
   }
 
@@ -316,14 +365,24 @@ public final class Merger implements AutoCloseable {
     heads.addAll(stores.held.listReadyBatches(schemaVersion));
     List<Batch> batches = new ArrayList<>();
     long remainingEditCount = Math.min(MAX_REPLAY_EDIT_COUNT, getMaxEditCount());
-    while (!heads.isEmpty() && batches.size() < MAX_REPLAY_BATCH_COUNT) {
+    Horizon horizon = Horizon.readHorizon(stores.database);
+    Set<Hash> selectedHashes = new HashSet<>();
+    boolean isIndivisible = false;
+    while (!heads.isEmpty()) {
       Batch batch = heads.remove();
+      if (!selectedHashes.add(batch.hash())) {
+        continue;
+      }
       remainingEditCount -= batch.header().editCount();
-      if (remainingEditCount < 0 && !batches.isEmpty()) {
+      if (!isIndivisible
+          && !batches.isEmpty()
+          && (remainingEditCount < 0 || batches.size() >= MAX_REPLAY_BATCH_COUNT)) {
         break;
       }
+      isIndivisible |= horizon.excludesBatch(batch);
       batches.add(batch);
       heads.addAll(stores.held.listSuccessors(batch, schemaVersion));
+      heads.addAll(stores.awaited.listDependents(batch, schemaVersion));
     }
     return batches;
   }
@@ -432,8 +491,9 @@ public final class Merger implements AutoCloseable {
   private List<Batch> selectBatches(Request request, MergeTransaction transaction) {
     trackSchemaVersion();
     return request.isReplay()
-        ? selectStillHeld(request.batches())
-        : transaction.selectApplicableBatches(request.batches(), liveSiteIds::add);
+        ? selectStillHeld(request.batches(), trackDependencies(request))
+        : transaction.selectApplicableBatches(
+            request.batches(), trackDependencies(request), liveSiteIds::add);
   }
 
   private void recordWriter(MergeTransaction transaction, WriterChoice choice) {
@@ -444,13 +504,19 @@ public final class Merger implements AutoCloseable {
   }
 
   /** Another process may have replayed a batch, and a predecessor may have failed since. */
-  private List<Batch> selectStillHeld(List<Batch> batches) {
+  private List<Batch> selectStillHeld(List<Batch> batches, WriteDependencies dependencies) {
     Set<Hash> selectedHashes = new HashSet<>();
     List<Batch> selected = new ArrayList<>();
     for (Batch batch : batches) {
       if (stores.held.isHeldWithHistory(batch.hash())
           && (selectedHashes.contains(batch.header().predecessor())
               || stores.applied.isPredecessorApplied(batch.header()))) {
+        Timestamp awaitedTime = dependencies.trySelectBatch(batch);
+        if (awaitedTime != null) {
+          stores.awaited.awaitWrite(batch.hash(), awaitedTime);
+          hasBlockedBatch = true;
+          continue;
+        }
         selected.add(batch);
         selectedHashes.add(batch.hash());
       }

@@ -7,6 +7,7 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.wal.WriteScheduler;
 import java.util.List;
+import java.util.Map;
 
 /** Merges a migration's residual batches on the connection that runs the migration. */
 public final class ResidualMerger {
@@ -25,11 +26,14 @@ public final class ResidualMerger {
    */
   public MergeResult mergeBatches(List<Batch> batches) {
     MergeConnection connection = MergeConnection.joinTransaction(database);
-    MergeTransaction transaction =
-        new MergeTransaction(new MergeStores(connection, settings, null));
+    MergeStores stores = new MergeStores(connection, settings, null);
+    MergeTransaction transaction = new MergeTransaction(stores);
     VersionDependentIndexes.runIgnoringMissingEntries(
         database,
-        () -> transaction.applyBatches(transaction.selectApplicableBatches(batches, siteId -> {})));
+        () ->
+            transaction.applyBatches(
+                transaction.selectApplicableBatches(
+                    batches, new WriteDependencies(stores, Map.of()), siteId -> {})));
     connection.checkTriggersHidden();
     SchemaTable.reloadSchema(database);
     return transaction.getResult();

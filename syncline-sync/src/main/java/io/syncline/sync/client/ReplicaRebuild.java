@@ -11,6 +11,7 @@ import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.FleetView;
+import io.syncline.sync.control.SnapshotExchange;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
@@ -21,6 +22,7 @@ import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.site.Backup;
+import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.wire.Handshakes;
 import io.syncline.sync.wire.Link;
@@ -48,11 +50,13 @@ final class ReplicaRebuild {
   private final NodeServices services;
   private Set<Integer> contactedDepotIds = Set.of();
   private final Set<Integer> staleDepotIds = new HashSet<>();
+  private final UnloggedEntries unloggedEntries;
   private boolean isAttempted;
   private @Nullable String problem;
 
   ReplicaRebuild(NodeServices services) {
     this.services = services;
+    unloggedEntries = new UnloggedEntries(services);
   }
 
   /** Call before each handshake. */
@@ -60,7 +64,8 @@ final class ReplicaRebuild {
     return services
         .getControl()
         .readContactedDepotIds()
-        .thenAccept(depotIds -> contactedDepotIds = depotIds);
+        .thenAccept(depotIds -> contactedDepotIds = depotIds)
+        .thenCompose(unused -> unloggedEntries.readState());
   }
 
   /** Returns why this round could not rebuild the replica, or null. */
@@ -125,6 +130,60 @@ final class ReplicaRebuild {
         .thenCompose(unused -> services.getControl().removeContactedDepotIds(distrustedIds))
         .handle((unused, failure) -> recordOutcome(failure, connection.getPeer().siteId()))
         .thenAccept(unused -> {});
+  }
+
+  /** Returns whether {@link #discardUnloggedEntries} is due. Call it if {@link #isDue} is false. */
+  boolean hasUnloggedEntries(OutboundHandshake.Agreement agreement) {
+    return problem == null && unloggedEntries.isCheckDue(agreement);
+  }
+
+  /**
+   * Takes over the link, and rebuilds the replica if that removes no edit. Otherwise {@link
+   * DepotLoss} reports the entries.
+   */
+  CompletableFuture<Boolean> discardUnloggedEntries(
+      OutboundHandshake.Agreement agreement, TransferProgress progress, SyncListener listener) {
+    agreement.link().setListener(new DiscardingListener());
+    Path file = services.getSite().getSnapshotDownloadFile();
+    return services
+        .getClockRecorder()
+        .recordAcceptance(agreement)
+        .thenCompose(
+            unused -> services.getReplica().execute(replica -> prepareReplica(replica, agreement)))
+        .thenCompose(
+            unused ->
+                SnapshotExchange.of(agreement.link().getConnection())
+                    .startDownload(
+                        file, progress, ManifestRequest.newBuilder().setIsFresh(true).build()))
+        .thenCompose(
+            unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
+        .thenCompose(
+            unused ->
+                services
+                    .getReplica()
+                    .execute(replica -> unloggedEntries.checkSnapshot(replica, file)))
+        .thenCompose(unused -> services.getLog().submitUpdate(unloggedEntries::restartStreams))
+        .thenCompose(unused -> replaceContents(file, agreement))
+        .handle(
+            (result, failure) -> {
+              if (failure == null) {
+                listener.onMerge(result, services.getApplier().getApplied());
+              } else {
+                LOGGER.info(
+                    "cannot discard the entries of a revoked depot: {}",
+                    requireLocalFailure(failure).getMessage());
+              }
+              unloggedEntries.recordAttempt();
+              return true;
+            });
+  }
+
+  private static RuntimeException requireLocalFailure(Throwable failure) {
+    RuntimeException unwrapped = Futures.unwrapFailure(failure);
+    if (unwrapped instanceof TransportException || !(unwrapped instanceof SynclineException)) {
+      throw unwrapped;
+    }
+    return unwrapped;
   }
 
   private void prepareReplica(Replica replica, OutboundHandshake.Agreement agreement) {
@@ -222,10 +281,7 @@ final class ReplicaRebuild {
   private boolean recordOutcome(@Nullable Throwable failure, int depotId) {
     problem = null;
     if (failure != null) {
-      RuntimeException cause = Futures.unwrapFailure(failure);
-      if (cause instanceof TransportException || !(cause instanceof SynclineException)) {
-        throw cause;
-      }
+      RuntimeException cause = requireLocalFailure(failure);
       problem =
           "this site may show edits that a revoked depot forged, and cannot rebuild its replica: "
               + cause.getMessage();

@@ -123,7 +123,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
             .thenCombine(
                 services.getClockRecorder().readHelloFields(),
                 (created, fields) -> created.mergeFrom(fields))
-            .thenCombine(rebuild.readState(), (created, unused) -> created);
+            .thenCompose(created -> rebuild.readState().thenApply(unused -> created));
     services.getReplica().executeAhead(Replica::prepareSeal);
     return hello;
   }
@@ -141,6 +141,10 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
       return rebuild
           .rebuildReplica(agreement, this::reportDownload, listener)
           .thenCompose(unused -> reconnectAfterRebuild());
+    } else if (rebuild.hasUnloggedEntries(agreement)) {
+      return rebuild
+          .discardUnloggedEntries(agreement, this::reportDownload, listener)
+          .thenCompose(unused -> CompletableFuture.failedFuture(new Failover.ReconnectException()));
     }
     collectCounts();
     session = new ClientSession(services, this, agreement);

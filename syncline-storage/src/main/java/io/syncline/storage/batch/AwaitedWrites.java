@@ -1,0 +1,98 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.util.Text;
+import io.syncline.storage.sqlite.Database;
+import java.util.List;
+
+/**
+ * The held batches that await a write outside their own chain. Their column {@code predecessor} has
+ * its site id and clock, in 8 bytes each.
+ */
+public final class AwaitedWrites {
+  private final Database database;
+
+  public AwaitedWrites(Database database) {
+    this.database = database;
+  }
+
+  /** Blocks a batch, whose predecessor is applied, until a batch reaches {@code writeTime}. */
+  public void awaitWrite(Hash hash, Timestamp writeTime) {
+    database.execute(
+        "UPDATE _syncline_held SET is_blocked = 1, predecessor = ? WHERE hash = ?",
+        encodeWriteTime(writeTime),
+        hash);
+  }
+
+  /**
+   * Returns whether {@code batch} must not await {@code writeTime}, because it was skipped, or only
+   * a revoked depot had it.
+   */
+  public boolean isWriteAbandoned(Batch batch, Timestamp writeTime) {
+    return new AppliedBatches(database)
+            .isSkipped(batch.header().siteId(), encodeWriteTime(writeTime))
+        || new UnverifiedBatches(database)
+            .listBatches().stream()
+                .map(Batch::header)
+                .anyMatch(
+                    header ->
+                        header.siteId() == writeTime.siteId()
+                            && header.maxClock() >= writeTime.clock())
+        // The author reports such a write in an envelope, which follows the batch.
+        || database.queryLong(
+                "SELECT 1 FROM _syncline_held WHERE site_id = ? AND edit_count = 0",
+                batch.header().siteId())
+            != 0;
+  }
+
+  /**
+   * Makes the next replay examine the batches that await a write of {@code siteId} up to {@code
+   * maxClock}.
+   */
+  public void unblockDependents(int siteId, long maxClock) {
+    database.execute(
+        "UPDATE _syncline_held SET is_blocked = 0 WHERE " + formatAwaitedCondition("?1", "0", "?2"),
+        siteId,
+        maxClock);
+  }
+
+  /** Makes the next replay examine every batch that awaits a write. */
+  public void unblockAllDependents() {
+    database.execute(
+        "UPDATE _syncline_held SET is_blocked = 0 WHERE predecessor < ?",
+        new Hash(Timestamp.MAX_SITE_ID + 1L, 0));
+  }
+
+  /** Returns the batches that lack only a write of {@code batch}. */
+  public List<Batch> listDependents(Batch batch, int schemaVersion) {
+    return database
+        .queryList(
+            "SELECT header, hash FROM _syncline_held WHERE "
+                + formatAwaitedCondition("?2", "?3", "?4")
+                + " AND is_blocked AND required_version <= ?1",
+            new BodyStore(database)::mapBatch,
+            schemaVersion,
+            batch.header().siteId(),
+            batch.header().minClock(),
+            batch.header().maxClock())
+        .stream()
+        .filter(dependent -> new HeldBatches(database).isHeldWithHistory(dependent.hash()))
+        .toList();
+  }
+
+  private static Hash encodeWriteTime(Timestamp writeTime) {
+    return new Hash(writeTime.siteId(), writeTime.clock());
+  }
+
+  /**
+   * Matches an {@link #encodeWriteTime} in a range of clocks, whose start is rounded down to a
+   * millisecond.
+   */
+  static String formatAwaitedCondition(String siteIdSql, String minClockSql, String maxClockSql) {
+    return Text.format(
+        "predecessor BETWEEN unhex(printf('%%016x%%016x', %1$s, %2$s & ~%4$d)) AND unhex(printf('%%016x%%016x', %1$s, %3$s))",
+        siteIdSql, minClockSql, maxClockSql, Timestamp.MAX_COUNTER);
+  }
+}

@@ -1,0 +1,161 @@
+package io.syncline.sync.client;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.MissingWrites;
+import io.syncline.storage.collection.BatchReconstruction;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import io.syncline.sync.join.SnapshotCatchUp;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.wire.VectorCodec;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The entries of revoked depots that a device has merged and cannot relay. Their edits can have
+ * reached the fleet in another stream, which only a comparison with a snapshot shows. One instance
+ * serves one round.
+ */
+final class UnloggedEntries {
+  private static final String CHECK_MILLIS = "unlogged_entry_check_millis";
+
+  /** Each check downloads a snapshot. */
+  private static final long CHECK_PERIOD_MILLIS = Duration.ofDays(1).toMillis();
+
+  private final NodeServices services;
+
+  /** Empty unless a check is permitted. */
+  private VersionVector logStartOffsets = new VersionVector();
+
+  private List<Interval> gaps = List.of();
+  private boolean isAttempted;
+
+  UnloggedEntries(NodeServices services) {
+    this.services = services;
+  }
+
+  /** Call before each handshake, after the log is aligned. */
+  CompletableFuture<Void> readState() {
+    return services
+        .getReplica()
+        .submit(replica -> new Metadata(replica.getDatabase()).getLong(CHECK_MILLIS))
+        .thenAcceptBoth(
+            services.getLog().submitRead(StreamLog::getLogStartOffsets),
+            (checkMillis, offsets) ->
+                logStartOffsets =
+                    Math.abs(services.getClock().getEpochMillis() - checkMillis)
+                            < CHECK_PERIOD_MILLIS
+                        ? new VersionVector()
+                        : offsets);
+  }
+
+  boolean isCheckDue(OutboundHandshake.Agreement agreement) {
+    gaps =
+        VectorCodec.decodeFetch(agreement.welcome().getRelay()).stream()
+            .filter(
+                gap ->
+                    gap.startOffset() < logStartOffsets.getOffset(gap.streamId())
+                        && services
+                            .getControl()
+                            .getView()
+                            .isRevoked(StreamIds.getDepotId(gap.streamId())))
+            .toList();
+    return !isAttempted
+        && !services.getSite().getIdentity().role().isDepot()
+        && !agreement.welcome().getIsIsolated()
+        && agreement.welcome().getPushRefusal().isEmpty()
+        && !gaps.isEmpty();
+  }
+
+  /** The snapshot's vector then raises the heads again. */
+  void restartStreams(StreamLog log) {
+    gaps.forEach(gap -> log.restartStream(gap.streamId(), 0));
+  }
+
+  void recordAttempt() {
+    isAttempted = true;
+  }
+
+  /** Fails, and deletes {@code file}, if replacing {@code replica} with it would remove an edit. */
+  void checkSnapshot(Replica replica, Path file) {
+    try (Database snapshot = Database.openReadOnly(file)) {
+      if (replica
+          .getDatabase()
+          .callInSnapshot(
+              () -> containsBatches(snapshot, replica) && containsWrites(snapshot, replica))) {
+        return;
+      }
+    }
+    replica.runWithoutFsync(
+        () ->
+            new Metadata(replica.getDatabase())
+                .setValue(CHECK_MILLIS, services.getClock().getEpochMillis()));
+    SnapshotCatchUp.deleteSnapshot(file);
+    throw new SynclineException("the depot's snapshot lacks edits that this site has");
+  }
+
+  private static boolean containsBatches(Database snapshot, Replica replica) {
+    AppliedBatches applied = new AppliedBatches(snapshot);
+    AppliedBatches local = new AppliedBatches(replica.getDatabase());
+    Map<Integer, Long> maxClocks = local.getMaxClocks();
+    // A rebuild applies the sealed batches again.
+    maxClocks.put(replica.getSiteId(), local.findForkClock(replica.getSiteId()));
+    return maxClocks.entrySet().stream()
+            .allMatch(entry -> entry.getValue() <= applied.getMaxClock(entry.getKey()))
+        && new HeldBatches(replica.getDatabase())
+            .listBatches().stream()
+                .allMatch(
+                    batch ->
+                        applied.isApplied(batch)
+                            || new HeldBatches(snapshot).contains(batch.hash()));
+  }
+
+  /** The greatest clock of a restored site does not cover its other branch. */
+  private boolean containsWrites(Database snapshot, Replica replica) {
+    NavigableMap<Long, Long> sealedClocks = new TreeMap<>();
+    replica
+        .getSealedBatches()
+        .listBatches(0, Integer.MAX_VALUE)
+        .forEach(batch -> sealedClocks.put(batch.header().maxClock(), batch.header().minClock()));
+    MissingWrites missingWrites =
+        new MissingWrites(
+            snapshot,
+            new ReplicaSchema(snapshot, replica.getSiteId(), services.getClock()).getCatalog());
+    boolean[] isContained = {true};
+    for (Table table : replica.getSchema().getCatalog().getLiveTables()) {
+      new RowClocks(replica.getDatabase())
+          .forEachClock(
+              table,
+              row -> {
+                for (Timestamp time :
+                    BatchReconstruction.listWriteTimes(
+                        missingWrites.selectMissingWrites(table.getId(), row))) {
+                  Map.Entry<Long, Long> sealed = sealedClocks.ceilingEntry(time.clock());
+                  isContained[0] &=
+                      time.siteId() == 0
+                          || (time.siteId() == replica.getSiteId()
+                              && sealed != null
+                              && sealed.getValue() <= time.clock());
+                }
+              });
+    }
+    return isContained[0];
+  }
+}
