@@ -14,6 +14,10 @@ import java.util.Optional;
 final class CheckFailures {
   private static final String NEVER = "0";
 
+  /** SQLite 3.40 has no test for the JSON5 and JSONB of later versions, so their form must do. */
+  private static final String IS_MALFORMED_JSON =
+      "%1$s IS NOT NULL AND NOT json_valid(%1$s) AND NOT (sqlite_version() >= '3.45' AND typeof(%1$s) = 'blob') AND NOT (sqlite_version() >= '3.42' AND trim(%1$s, char(9, 10, 13, 32)) GLOB '[{[]*[]}]')";
+
   /** How SQLite evaluates a node. AND and OR short-circuit only in a condition. */
   private enum Context {
     VALUE,
@@ -91,7 +95,7 @@ final class CheckFailures {
           "json_replace",
           "json_set",
           "json_type" ->
-          Text.format("%1$s IS NOT NULL AND NOT json_valid(%1$s)", formatValue(node.getOperand(0)));
+          Text.format(IS_MALFORMED_JSON, formatValue(node.getOperand(0)));
       case "abs" ->
           Text.format(
               "typeof(%1$s) = 'integer' AND %1$s = %2$d",

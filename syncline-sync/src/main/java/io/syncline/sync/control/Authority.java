@@ -205,7 +205,7 @@ public final class Authority {
           for (EnrollmentRequest request : requests) {
             siteId = freeIds.nextSetBit(siteId + 1);
             SiteIdentity identity = new SiteIdentity(siteId, request.name(), request.role());
-            files.add(enrollSite(identity, revocations, depotAddresses));
+            files.add(enrollSite(view, identity, revocations, depotAddresses));
           }
           new RollbackGuard(store, clock, random)
               .recordEnrollments(files.stream().map(file -> file.getIdentity().siteId()).toList());
@@ -232,11 +232,14 @@ public final class Authority {
           RecordBody.Builder body = RecordBody.newBuilder().setIsKeyDestroyed(isKeyDestroyed);
           List<Integer> siteIds = selectRevokedSites(name, selectedId, isKeyDestroyed, view);
           if (selectedId.isEmpty() && !isConfirmed) {
-            body.setRevokedName(name);
+            body.setRevokedName(name).setNonce(random.nextLong());
             siteIds = siteIds.isEmpty() ? List.of(identity.siteId()) : siteIds;
           }
           for (int siteId : siteIds) {
-            store.appendOwnRecord(signRecord(body.setRevokedSiteId(siteId)));
+            // The latest revocation of a name counts, also while the clock is behind the records.
+            store.appendOwnRecord(
+                ControlRecord.signRecord(
+                    body.setRevokedSiteId(siteId), getIssueMillis() + 1, signer));
           }
           return identity;
         });
@@ -322,10 +325,14 @@ public final class Authority {
   }
 
   private CredentialsFile enrollSite(
-      SiteIdentity identity, List<ByteString> revocations, List<Address> depotAddresses) {
+      FleetView view,
+      SiteIdentity identity,
+      List<ByteString> revocations,
+      List<Address> depotAddresses) {
     long nowMillis = getIssueMillis();
+    long startMillis = view.findRequiredStartMillis(identity.name()).orElse(nowMillis);
     Credentials credentials =
-        new CertificateAuthority(signer).issueCredentials(identity, nowMillis, random);
+        new CertificateAuthority(signer).issueCredentials(identity, startMillis, nowMillis, random);
     ControlRecord record = signCertificate(credentials.certificate(), nowMillis, signer);
     store.appendOwnRecord(record);
     return new CredentialsFile(

@@ -138,6 +138,8 @@ final class ControlChannel implements Connection, ConnectionHandler {
     if (refusal.isPresent()) {
       abortChannel(createRefusal(refusal.get().describeCause()));
       service.recordRevokedContact(getPeer().siteId());
+    } else if (view.isNameRevoked(getPeerCertificate())) {
+      abortChannel(createRefusal(PeerAuthorizer.describeNameRevocation(getPeer())));
     } else {
       exchange.forwardRecords(view);
     }

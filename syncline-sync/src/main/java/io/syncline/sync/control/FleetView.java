@@ -10,6 +10,7 @@ import io.syncline.sync.security.SiteCertificate;
 import io.syncline.sync.security.VerifyingKey;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,7 @@ public final class FleetView {
   private final SortedMap<Integer, SiteCertificate> depotCertificates = new TreeMap<>();
   private final Map<Integer, ControlRecord> addressRecords = new HashMap<>();
   private final Map<Integer, Signed> revocations = new HashMap<>();
-  private final Map<String, Long> revocationMillisByName = new HashMap<>();
+  private final Map<String, ControlRecord> revocationsByName = new HashMap<>();
   private final Set<Integer> distrustedSiteIds = new HashSet<>();
   private final List<SkippedPredecessor> skippedPredecessors = new ArrayList<>();
   private final List<DepotInfo> depots = new ArrayList<>();
@@ -51,7 +53,7 @@ public final class FleetView {
     depotCertificates.putAll(previous.depotCertificates);
     addressRecords.putAll(previous.addressRecords);
     revocations.putAll(previous.revocations);
-    revocationMillisByName.putAll(previous.revocationMillisByName);
+    revocationsByName.putAll(previous.revocationsByName);
     distrustedSiteIds.addAll(previous.distrustedSiteIds);
     skippedPredecessors.addAll(previous.skippedPredecessors);
     for (ControlRecord record : records) {
@@ -81,12 +83,21 @@ public final class FleetView {
     return revocations.containsKey(siteId);
   }
 
-  /** Returns whether the name of {@code certificate} was revoked after its issue. */
+  /** Returns whether the name of {@code certificate} was revoked after its enrollment. */
   boolean isNameRevoked(SiteCertificate certificate) {
-    Long revocationMillis = revocationMillisByName.get(certificate.identity().name());
-    long issueMillis = certificate.expiryMillis() - CertificateAuthority.LIFETIME_MILLIS;
-    // X.509 stores whole seconds.
-    return revocationMillis != null && issueMillis / 1000 < revocationMillis / 1000;
+    return findRequiredStartMillis(certificate.identity().name())
+        .filter(millis -> millis != CertificateAuthority.readStartMillis(certificate))
+        .isPresent();
+  }
+
+  /**
+   * Returns the start date by which a certificate shows that it follows the latest revocation of
+   * {@code name}. It is derived from the record's id, because clocks cannot order the two across a
+   * restore.
+   */
+  Optional<Long> findRequiredStartMillis(String name) {
+    return Optional.ofNullable(revocationsByName.get(name))
+        .map(record -> 1000L * Math.floorMod(record.getId(), 1_000_000_000));
   }
 
   /** Returns whether the site that holds these records is revoked itself. */
@@ -184,8 +195,12 @@ public final class FleetView {
 
   private void applyRevocation(ControlRecord record) {
     if (!record.body().getRevokedName().isEmpty()) {
-      revocationMillisByName.merge(
-          record.body().getRevokedName(), record.body().getIssueMillis(), Math::max);
+      revocationsByName.merge(
+          record.body().getRevokedName(),
+          record,
+          BinaryOperator.maxBy(
+              Comparator.<ControlRecord>comparingLong(item -> item.body().getIssueMillis())
+                  .thenComparingLong(ControlRecord::getId)));
     }
     if (!isDistrusted(record.getSubject())) {
       revocations.put(record.getSubject(), record.signed());

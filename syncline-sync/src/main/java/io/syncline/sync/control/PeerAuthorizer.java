@@ -41,6 +41,10 @@ final class PeerAuthorizer {
     return (vote.hasPromised() ? summary.setVote(vote) : summary).build();
   }
 
+  static String describeNameRevocation(SiteIdentity peer) {
+    return peer + " has been revoked by name";
+  }
+
   /**
    * Returns why {@code certificate} is refused, or null. Blocks on the store.
    *
@@ -57,7 +61,7 @@ final class PeerAuthorizer {
       return revocation.get().describeCause();
     }
     if (view.isNameRevoked(certificate)) {
-      return peer + " has been revoked by name";
+      return describeNameRevocation(peer);
     }
     Optional<SiteCertificate> known =
         store.callWithTable(table -> table.findCertificate(peer.siteId()));

@@ -58,13 +58,19 @@ public final class CertificateAuthority {
   /** Generates a site's two keys and certifies them. */
   public Credentials issueCredentials(
       SiteIdentity identity, long nowMillis, RandomGenerator random) {
+    return issueCredentials(identity, nowMillis, nowMillis, random);
+  }
+
+  /** Gives the certificate the start date {@code startMillis}, which renewals keep. */
+  public Credentials issueCredentials(
+      SiteIdentity identity, long startMillis, long nowMillis, RandomGenerator random) {
     Signer signer = Signer.generateKey(random);
     BigInteger privateScalar = generateScalar(random);
     byte[] publicPoint =
         new FixedPointCombMultiplier().multiply(CURVE.getG(), privateScalar).getEncoded(false);
     SubjectPublicKeyInfo tlsKey = new SubjectPublicKeyInfo(TLS_KEY_ALGORITHM, publicPoint);
     SiteCertificate certificate =
-        issueCertificate(identity, signer.getVerifyingKey(), tlsKey, nowMillis);
+        issueCertificate(identity, signer.getVerifyingKey(), tlsKey, startMillis, nowMillis);
     return new Credentials(
         authority.getVerifyingKey(), certificate, encodePrivateKey(privateScalar), signer);
   }
@@ -73,11 +79,28 @@ public final class CertificateAuthority {
   public SiteCertificate renewCertificate(SiteCertificate certificate, long nowMillis) {
     SubjectPublicKeyInfo tlsKey =
         Certificate.getInstance(certificate.encoded().toByteArray()).getSubjectPublicKeyInfo();
-    return issueCertificate(certificate.identity(), certificate.verifyingKey(), tlsKey, nowMillis);
+    return issueCertificate(
+        certificate.identity(),
+        certificate.verifyingKey(),
+        tlsKey,
+        readStartMillis(certificate),
+        nowMillis);
+  }
+
+  @SuppressWarnings("JavaUtilDate") // Bouncy Castle returns no other time type.
+  public static long readStartMillis(SiteCertificate certificate) {
+    return Certificate.getInstance(certificate.encoded().toByteArray())
+        .getStartDate()
+        .getDate()
+        .getTime();
   }
 
   private SiteCertificate issueCertificate(
-      SiteIdentity identity, VerifyingKey key, SubjectPublicKeyInfo tlsKey, long nowMillis) {
+      SiteIdentity identity,
+      VerifyingKey key,
+      SubjectPublicKeyInfo tlsKey,
+      long startMillis,
+      long nowMillis) {
     long issueMillis = nowMillis - Math.floorMod(nowMillis, 1000); // X.509 stores whole seconds.
     long expiryMillis = issueMillis + LIFETIME_MILLIS;
     V3TBSCertificateGenerator generator = new V3TBSCertificateGenerator();
@@ -86,7 +109,7 @@ public final class CertificateAuthority {
     generator.setSignature(ED25519);
     generator.setIssuer(ISSUER);
     generator.setSubject(createName(identity.name()));
-    generator.setStartDate(createTime(issueMillis));
+    generator.setStartDate(createTime(startMillis));
     generator.setEndDate(createTime(expiryMillis));
     generator.setSubjectPublicKeyInfo(tlsKey);
     generator.setExtensions(createExtensions(CertificateVerifier.formatSiteUri(identity, key)));
