@@ -246,6 +246,24 @@ class CollectedConflictTest {
     assertThat(listKinds()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsWriteThatIsPushedAgainAfterItsDepotLostIt(boolean isWinnerFirst) {
+    long sequence = sealBatch(ana).header().sequence();
+    ana.getSealedBatches().recordReceipt(1, sequence, 1, 1);
+    recordContactAfter(0);
+    collectClocksAfter(ben, 20);
+    Batch winner = fleet.commitBatch(ben, UPDATE_SQL);
+    if (isWinnerFirst) {
+      mergeBatches(ana, winner);
+    }
+
+    new DeliveryTimes(ana.getDatabase()).recordReceipt(sequence, fleet.getEpochMillis());
+    mergeBatches(ana, winner);
+
+    assertThat(listLostStates()).containsExactly("'done','undetermined'");
+  }
+
   @Test
   void listsDeleteThatLosesAfterAYear() {
     fleet.commitBatch(ana, DELETE_SQL);

@@ -5,6 +5,7 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Receipt;
@@ -235,6 +236,8 @@ public final class PushSender {
           for (Confirmation item = unstoredConfirmations.poll();
               item != null;
               item = unstoredConfirmations.poll()) {
+            new DeliveryTimes(opened.getDatabase())
+                .recordReceipt(item.firstSequence, opened.getSchema().getClock().getEpochMillis());
             item.storeReceipt(opened.getSealedBatches());
           }
         });
