@@ -9,6 +9,7 @@ import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.sync.site.PinFile;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -152,6 +153,7 @@ final class SharedSite {
   private void pinSchema(Replica replica, int version) {
     ReplicaSchema schema = replica.getSchema();
     schema.setPin(version);
+    PinFile.storePin(replica);
     if (schema.getVersion() < version) {
       try (Site site = Site.open(directory, key.clock)) {
         site.applyMigrations(replica);

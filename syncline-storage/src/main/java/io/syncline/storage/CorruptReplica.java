@@ -1,5 +1,6 @@
 package io.syncline.storage;
 
+import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.BodyStore;
 import io.syncline.storage.integrity.TableCheck;
 import io.syncline.storage.sqlite.Database;
@@ -11,6 +12,23 @@ import java.util.stream.Stream;
 /** Inspects a {@code data.db} that may be corrupt. */
 public final class CorruptReplica {
   private CorruptReplica() {}
+
+  /**
+   * Returns whether {@code file} is readable and has no object of Syncline, as after an application
+   * recreated it.
+   */
+  public static boolean isPlainDatabase(Path file) {
+    try (Database database = Database.openWithoutSchema(file, Clock.SYSTEM)) {
+      database.loadStubSchema();
+      return !hasInternalObjects(database);
+    } catch (StorageException e) {
+      return false; // Opening the replica reports the error.
+    }
+  }
+
+  private static boolean hasInternalObjects(Database database) {
+    return database.queryLong("SELECT 1 FROM sqlite_schema WHERE name GLOB '_syncline_*'") != 0;
+  }
 
   /** Checks every table of {@code file}, and returns the first defect. */
   public static Optional<String> findDefect(Path file) {
@@ -24,7 +42,9 @@ public final class CorruptReplica {
                   .stream())
           .flatMap(name -> TableCheck.findDefect(database, name).stream())
           .findFirst()
-          .or(() -> BodyStore.findDefect(database));
+          .or(
+              () ->
+                  hasInternalObjects(database) ? BodyStore.findDefect(database) : Optional.empty());
     } catch (StorageException e) {
       if (!e.isCorrupt()) {
         throw e;

@@ -102,7 +102,7 @@ final class EnrollCommand extends SiteCommand {
     }
     Path outputDirectory = DurableFiles.getParentDirectory(getOutputFile(rows.get(0)));
     if (!Files.isDirectory(outputDirectory)) {
-      Files.createDirectories(outputDirectory);
+      DurableFiles.createPrivateDirectory(outputDirectory);
     }
     Files.delete(Files.createTempFile(outputDirectory, "enroll", ".tmp"));
   }

@@ -4,6 +4,7 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
+import io.syncline.sync.site.PinFile;
 import io.syncline.sync.site.Site;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -23,6 +24,7 @@ final class PinCommand extends ReplicaCommand {
   @Override
   int runOnReplica(Site site, Replica replica) {
     replica.getSchema().setPin(version);
+    PinFile.storePin(replica);
     int schemaVersion = replica.getSchema().getVersion();
     reportOption.printOutcome(
         getContext(),

@@ -2,6 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
+import io.syncline.sync.depot.RecoveredBatches;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.site.SnapshotFile;
 import java.nio.file.Path;
@@ -27,7 +28,8 @@ final class RecoverCommand extends SiteCommand {
 
   @Override
   int runOnSite(Site site) {
-    SnapshotFile.importSnapshot(site, file);
+    SnapshotFile.importSnapshot(
+        site, file, batchFiles -> RecoveredBatches.appendBatches(site, batchFiles));
     reportOption.printOutcome(
         getContext(),
         new Report().addField("file", file),

@@ -3,6 +3,7 @@ package io.syncline.cli.command;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.storage.Replica;
+import io.syncline.sync.site.PinFile;
 import io.syncline.sync.site.Site;
 import picocli.CommandLine.Command;
 
@@ -16,6 +17,7 @@ final class UnpinCommand extends ReplicaCommand {
   @Override
   int runOnReplica(Site site, Replica replica) {
     replica.getSchema().clearPin();
+    PinFile.storePin(replica);
     reportOption.printOutcome(
         getContext(),
         new Report()

@@ -44,6 +44,11 @@ public final class FileWarnings {
     database.execute("DELETE FROM _syncline_meta WHERE name GLOB ? || '*'", OVERSIZED_EDIT_PREFIX);
   }
 
+  /** Records that a copy of the file seals the edits up to {@code nowMillis}, and is no clone. */
+  public static void expectEditsOfCopy(Database database, long nowMillis) {
+    new Metadata(database).setValue(COPY_START_MILLIS, nowMillis);
+  }
+
   /** Records what was not kept of the replaced file, which is now in {@code directory}. */
   public static void recordReplacementLosses(
       Database database, Path directory, List<String> losses, long nowMillis) {

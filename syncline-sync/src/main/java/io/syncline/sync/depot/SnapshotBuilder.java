@@ -5,6 +5,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.wire.ClockStepDetector;
@@ -107,6 +108,11 @@ final class SnapshotBuilder {
   }
 
   private boolean tryWriteFile(Replica replica, Path file) {
-    return replica.tryWriteSnapshot(file, services.getSite().getFileCopier()::copyDatabase);
+    return replica.tryWriteSnapshot(
+        file,
+        (source, target) -> {
+          services.getSite().getFileCopier().copyDatabase(source, target);
+          DurableFiles.restrictFileMode(target);
+        });
   }
 }

@@ -104,6 +104,9 @@ public final class DurableFiles {
 
   /** Creates a missing {@code directory} that only its owner can enter, and its parents. */
   public static void createPrivateDirectory(Path directory) throws IOException {
+    if (Files.isDirectory(directory)) {
+      return;
+    }
     Files.createDirectories(getParentDirectory(directory));
     if (isPosix(directory)) {
       Files.createDirectories(
@@ -112,6 +115,17 @@ public final class DurableFiles {
     } else {
       Files.createDirectories(directory);
       restrictDirectoryAcl(directory);
+    }
+  }
+
+  /** Gives {@code file} mode 0600. On Windows it keeps the ACL that it has inherited. */
+  public static void restrictFileMode(Path file) {
+    try {
+      if (isPosix(file)) {
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("write", file, e);
     }
   }
 

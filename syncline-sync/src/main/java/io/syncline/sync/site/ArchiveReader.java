@@ -78,7 +78,7 @@ final class ArchiveReader {
   void extractFile(String name, Path target, TransferProgress progress) throws IOException {
     long byteCount = startEntry(name, Long.MAX_VALUE);
     DatabaseFiles.deleteJournals(target);
-    Files.createDirectories(DurableFiles.getParentDirectory(target));
+    DurableFiles.createPrivateDirectory(DurableFiles.getParentDirectory(target));
     byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, byteCount)];
     try (FileOutputStream output = new FileOutputStream(target.toFile())) {
       for (long doneByteCount = 0; doneByteCount < byteCount; ) {

@@ -1,6 +1,7 @@
 package io.syncline.sync.site;
 
 import com.github.luben.zstd.ZstdOutputStream;
+import io.syncline.core.codec.ByteSource;
 import io.syncline.sync.files.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -52,6 +53,14 @@ final class ArchiveWriter {
     output.writeUTF(name);
     output.writeLong(content.length);
     output.write(content);
+  }
+
+  void addSource(String name, ByteSource source) throws IOException {
+    output.writeUTF(name);
+    output.writeLong(source.getSize());
+    for (long offset = 0; offset < source.getSize(); offset += BUFFER_BYTES) {
+      output.write(source.read(offset, (int) Math.min(BUFFER_BYTES, source.getSize() - offset)));
+    }
   }
 
   void addFile(String name, Path file) throws IOException {

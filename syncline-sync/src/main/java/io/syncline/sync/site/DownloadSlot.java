@@ -1,11 +1,11 @@
 package io.syncline.sync.site;
 
 import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.files.FileLocks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -16,7 +16,8 @@ import java.nio.file.Path;
 record DownloadSlot(Path file, Path lockFile, FileChannel lockChannel, boolean isFirst) {
   static DownloadSlot claimSlot(SiteLayout layout) {
     try {
-      Path directory = Files.createDirectories(layout.getSnapshotDirectory()).toRealPath();
+      DurableFiles.createPrivateDirectory(layout.getSnapshotDirectory());
+      Path directory = layout.getSnapshotDirectory().toRealPath();
       for (int index = 0; ; index++) {
         Path lockFile = directory.resolve("download-" + index + ".lock");
         FileChannel channel = FileLocks.tryLockFile(lockFile);

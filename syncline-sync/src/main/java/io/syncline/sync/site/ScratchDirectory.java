@@ -17,14 +17,17 @@ public record ScratchDirectory(Path path) implements AutoCloseable {
   public static ScratchDirectory createForExport(Site site) {
     Path parent = site.getSnapshotDirectory();
     try {
-      for (Path entry : DurableFiles.listDirectory(Files.createDirectories(parent))) {
+      DurableFiles.createPrivateDirectory(parent);
+      for (Path entry : DurableFiles.listDirectory(parent)) {
         Matcher name = NAME.matcher(entry.getFileName().toString());
         if (name.matches() && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()) {
           DurableFiles.deleteRecursively(entry);
         }
       }
       String prefix = "export-" + ProcessHandle.current().pid() + "-";
-      return new ScratchDirectory(Files.createTempDirectory(parent, prefix));
+      Path directory = Files.createTempDirectory(parent, prefix);
+      SiteOwnership.transferToOwner(site.getLayout(), /* includesFiles= */ false);
+      return new ScratchDirectory(directory);
     } catch (IOException e) {
       throw FileFailures.describeFailure("create", parent, e);
     }

@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
@@ -121,19 +122,22 @@ public final class Site implements AutoCloseable {
 
   /**
    * Returns false if {@code data.db} was lost or is corrupt; {@link #installSnapshot} then replaces
-   * it. An empty file counts as lost, because any SQLite client that opens the missing file creates
-   * one.
+   * it. A file without Syncline's tables counts as lost, because any SQLite client that opens the
+   * missing file creates one.
    */
   public boolean hasDatabase() {
-    return DatabaseFiles.hasContent(getDatabaseFile()) && !new CorruptDatabase(this).isMarked();
+    return DatabaseFiles.hasContent(getDatabaseFile())
+        && !new CorruptDatabase(this).isMarked()
+        && !CorruptReplica.isPlainDatabase(getDatabaseFile());
   }
 
   /** Opens a replica that the caller confines to one thread and closes. */
   public Replica openReplica() {
-    if (DatabaseFiles.hasContent(getDatabaseFile()) && !hasDatabase()) {
+    boolean hasContent = DatabaseFiles.hasContent(getDatabaseFile());
+    if (hasContent && new CorruptDatabase(this).isMarked()) {
       throw new CorruptDatabase(this).createError();
     }
-    if (!hasDatabase()) {
+    if (!hasContent) {
       throw new SynclineException(
           getDatabaseFile()
               + " is missing or empty; restore a backup, or let 'syncline sync' or 'syncline serve' load the snapshot of another site that is a running depot");
@@ -141,6 +145,7 @@ public final class Site implements AutoCloseable {
     Replica replica = Replica.open(getDatabaseFile(), clock);
     try {
       new FleetIdentity(controlStore).checkReplica(replica);
+      PinFile.storePin(replica);
     } catch (RuntimeException e) {
       replica.close();
       throw e;
@@ -226,6 +231,7 @@ public final class Site implements AutoCloseable {
       downloadSlot.releaseSlot();
       downloadSlot = null;
     }
+    SiteOwnership.transferToOwner(layout, /* includesFiles= */ true);
   }
 
   SiteLayout getLayout() {

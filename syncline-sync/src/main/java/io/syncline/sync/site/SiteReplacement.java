@@ -31,7 +31,8 @@ final class SiteReplacement implements AutoCloseable {
   /** Waits until no other process replaces a file of the site. */
   SiteReplacement(SiteLayout layout) throws IOException {
     this.layout = layout;
-    Path directory = Files.createDirectories(layout.getSnapshotDirectory());
+    Path directory = layout.getSnapshotDirectory();
+    DurableFiles.createPrivateDirectory(directory);
     scratchDirectory = directory.resolve("replacement");
     lockChannel = awaitLock(directory.resolve("replacement.lock"));
     try {

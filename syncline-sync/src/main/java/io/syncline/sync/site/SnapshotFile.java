@@ -1,12 +1,14 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.SnapshotRecovery;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -19,8 +21,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -30,6 +35,7 @@ public final class SnapshotFile {
   private static final String BLOCK_ENTRY = "block";
   private static final String RECORDS_ENTRY = "records";
   private static final String WALL_TIME_ENTRY = "wall_time";
+  private static final String BATCH_ENTRY = "batch";
   private static final String DATABASE_ENTRY = "snapshot.db";
 
   private SnapshotFile() {}
@@ -84,6 +90,7 @@ public final class SnapshotFile {
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
       try (Replica replica = site.openReplica()) {
         DatabaseFiles.copyPages(replica.getDatabase(), copyFile);
+        FileWarnings.expectEditsOfCopy(replica.getDatabase(), site.getClock().getEpochMillis());
       }
       try (Replica copy = Replica.open(copyFile, site.getClock())) {
         if (!isClockConfirmedByUptime(copy.getOutbox(), site.getClock())) {
@@ -99,8 +106,19 @@ public final class SnapshotFile {
             writer.addBytes(
                 WALL_TIME_ENTRY,
                 ByteBuffer.allocate(Long.BYTES).putLong(site.getClock().getEpochMillis()).array());
+            addUnsentBatches(writer, copyFile, site.getClock());
             writer.addFile(DATABASE_ENTRY, snapshot);
           });
+    }
+  }
+
+  private static void addUnsentBatches(ArchiveWriter writer, Path copyFile, Clock clock)
+      throws IOException {
+    try (Replica copy = Replica.open(copyFile, clock)) {
+      for (Batch batch :
+          copy.getSealedBatches().listMissing(copy.getAppliedVector(), 0, Integer.MAX_VALUE)) {
+        writer.addSource(BATCH_ENTRY, batch.getEncoded());
+      }
     }
   }
 
@@ -128,21 +146,38 @@ public final class SnapshotFile {
    * data.db}. Blocks.
    */
   public static void importSnapshot(Site site, Path file) {
+    importSnapshot(
+        site,
+        file,
+        batchFiles -> {
+          throw createUnsentEditsError(file);
+        });
+  }
+
+  /**
+   * Passes the files of the snapshot's unsent batches, if it has any, to {@code batchPublisher}
+   * before the merge.
+   */
+  public static void importSnapshot(Site site, Path file, Consumer<List<Path>> batchPublisher) {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
-      extractSnapshot(
-          file,
-          site.getControlStore(),
-          snapshot,
-          TransferProgress.NONE,
-          wallMillis -> {
-            if (wallMillis > site.getClock().getEpochMillis() + Clock.MAX_SKEW_MILLIS) {
-              throw new SynclineException(
-                  Text.format(
-                      "%s has unsent edits of a device whose clock read %s; correct that clock and write the snapshot again",
-                      file, Instant.ofEpochMilli(wallMillis)));
-            }
-          });
+      List<Path> batchFiles =
+          extractSnapshot(
+              file,
+              site.getControlStore(),
+              snapshot,
+              TransferProgress.NONE,
+              wallMillis -> {
+                if (wallMillis > site.getClock().getEpochMillis() + Clock.MAX_SKEW_MILLIS) {
+                  throw new SynclineException(
+                      Text.format(
+                          "%s has unsent edits of a device whose clock read %s; correct that clock and write the snapshot again",
+                          file, Instant.ofEpochMilli(wallMillis)));
+                }
+              });
+      if (!batchFiles.isEmpty()) {
+        batchPublisher.accept(batchFiles);
+      }
       if (new CorruptDatabase(site).confirmCorruption() || !site.hasDatabase()) {
         site.installSnapshot(snapshot);
         return;
@@ -165,21 +200,27 @@ public final class SnapshotFile {
         target,
         progress,
         wallMillis -> {
-          throw new SynclineException(
-              file
-                  + " has unsent edits, so only 'syncline recover' accepts it; sync its device and write the snapshot again");
+          throw createUnsentEditsError(file);
         });
+  }
+
+  private static SynclineException createUnsentEditsError(Path file) {
+    return new SynclineException(
+        file
+            + " has unsent edits, so only 'syncline recover' accepts it; sync its device and write the snapshot again");
   }
 
   /**
    * Passes the wall time of a file with unsent edits to {@code unsentEditCheck}, which can throw.
+   * Returns the files beside {@code target} that hold their batches.
    */
-  private static void extractSnapshot(
+  private static List<Path> extractSnapshot(
       Path file,
       ControlStore store,
       Path target,
       TransferProgress progress,
       LongConsumer unsentEditCheck) {
+    List<Path> batchFiles = new ArrayList<>();
     try {
       store.importRecords(
           ArchiveReader.readArchive(
@@ -197,10 +238,16 @@ public final class SnapshotFile {
                 if (reader.isAtEntry(WALL_TIME_ENTRY)) {
                   unsentEditCheck.accept(
                       ByteBuffer.wrap(reader.readBytes(WALL_TIME_ENTRY)).getLong());
+                  while (reader.isAtEntry(BATCH_ENTRY)) {
+                    Path batchFile = target.resolveSibling(BATCH_ENTRY + batchFiles.size());
+                    reader.extractFile(BATCH_ENTRY, batchFile, TransferProgress.NONE);
+                    batchFiles.add(batchFile);
+                  }
                 }
                 reader.extractFile(DATABASE_ENTRY, target, progress);
                 return records;
               }));
+      return batchFiles;
     } catch (RuntimeException e) {
       DurableFiles.deleteRecursively(target);
       throw e;

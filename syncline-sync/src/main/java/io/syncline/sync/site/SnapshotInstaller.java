@@ -1,10 +1,12 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.time.Clock;
+import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.salvage.DatabaseReplacement;
+import io.syncline.storage.salvage.PlainDatabaseTransfer;
 import io.syncline.storage.salvage.ReplicaSalvage;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
@@ -15,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,9 +55,34 @@ public final class SnapshotInstaller {
                 "the corrupt {} is now missing or empty, so none of its unsent edits and local objects is kept",
                 file);
           }
+          PinFile.restorePin(file, snapshotFile, clock);
           replacement.createDatabase(snapshotFile);
+        } else if (!isMarked && CorruptReplica.isPlainDatabase(file)) {
+          LOGGER.warn(
+              "{} has no table of Syncline, so the site's previous file and its unsent edits are lost",
+              file);
+          PinFile.restorePin(file, snapshotFile, clock);
+          replaceCorruptFile(
+              layout,
+              replacement,
+              snapshotFile,
+              clock,
+              "local objects",
+              PlainDatabaseTransfer::copyObjects);
         } else if (isMarked) {
-          replaceCorruptFile(layout, replacement, snapshotFile, store, clock, clockCheckRecorder);
+          replaceCorruptFile(
+              layout,
+              replacement,
+              snapshotFile,
+              clock,
+              "unsent edits and local objects",
+              (previousFile, replica) ->
+                  ReplicaSalvage.copyIntoSnapshot(
+                      previousFile,
+                      replica,
+                      replacement.getScratchDirectory(),
+                      store::findResidualBlock,
+                      clockCheckRecorder));
         }
         Files.deleteIfExists(layout.getCorruptionMarkerFile());
       }
@@ -69,22 +97,16 @@ public final class SnapshotInstaller {
       SiteLayout layout,
       SiteReplacement replacement,
       Path snapshotFile,
-      ControlStore store,
       Clock clock,
-      Consumer<Outbox> clockCheckRecorder)
+      String salvageDescription,
+      BiFunction<Path, Replica, List<String>> salvage)
       throws IOException {
     DatabaseReplacement database = replacement.lockDatabase(layout.getDatabaseFile());
     List<String> losses = new ArrayList<>();
     SiteLayout previous = replacement.copyLockedDatabases(losses);
     Path directory = layout.findUnusedDirectory("corrupt");
     try (Replica replica = Replica.open(snapshotFile, clock)) {
-      losses.addAll(
-          ReplicaSalvage.copyIntoSnapshot(
-              previous.getDatabaseFile(),
-              replica,
-              replacement.getScratchDirectory(),
-              store::findResidualBlock,
-              clockCheckRecorder));
+      losses.addAll(salvage.apply(previous.getDatabaseFile(), replica));
       FileWarnings.recordReplacementLosses(
           replica.getDatabase(), directory, losses, clock.getEpochMillis());
     }
@@ -95,7 +117,7 @@ public final class SnapshotInstaller {
         layout.getDatabaseFile(),
         directory,
         losses.isEmpty()
-            ? "its unsent edits and local objects were kept"
+            ? "its " + salvageDescription + " were kept"
             : "these were not kept: " + String.join("; ", losses));
   }
 }

@@ -53,7 +53,7 @@ final class ChunkedFile {
   static ChunkedFile openForWriting(Path file, long byteCount) {
     try {
       DatabaseFiles.deleteJournals(file);
-      Files.createDirectories(DurableFiles.getParentDirectory(file));
+      DurableFiles.createPrivateDirectory(DurableFiles.getParentDirectory(file));
       FileChannel channel =
           FileChannel.open(
               file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);

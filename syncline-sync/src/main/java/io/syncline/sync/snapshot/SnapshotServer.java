@@ -215,7 +215,7 @@ public final class SnapshotServer implements AutoCloseable {
 
   private void createDirectory() {
     try {
-      Files.createDirectories(directory);
+      DurableFiles.createPrivateDirectory(directory);
     } catch (IOException e) {
       throw FileFailures.describeFailure("create", directory, e);
     }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.schema.publish.MigrationWorkflow;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.security.Role;
 import java.io.IOException;
@@ -72,6 +74,44 @@ class BackupTest extends ControlFleetTestBase {
           Database.openReadOnly(
               root.resolve(name).resolve("archive").resolve(archive.getFileName()))) {
         assertThat(restored.queryLong("SELECT length(body) FROM job")).isEqualTo(100_000);
+      }
+    }
+  }
+
+  @Test
+  void keepsPinAndOwnTablesWhenApplicationHasRecreatedLostFile() {
+    Site laptop = fleet.addDevice("laptop", headquarters).site;
+    Path snapshotFile = root.resolve("laptop.snapshot");
+    SnapshotFile.exportSnapshot(laptop, snapshotFile);
+    try (Replica replica = laptop.openReplica()) {
+      replica.getSchema().setPin(7);
+    }
+    Backup.createBackup(laptop, backupFile);
+    Backup.restoreBackup(root.resolve("restored"), backupFile, fleet.clock);
+
+    try (Site site = Site.open(root.resolve("restored"), fleet.clock)) {
+      site.openReplica().close();
+      DatabaseFiles.deleteDatabase(site.getDatabaseFile());
+      try (Database database = Database.create(site.getDatabaseFile(), fleet.clock)) {
+        database.executeScript(
+            """
+            CREATE TABLE job AS SELECT 5 AS id; CREATE TABLE local_draft AS SELECT zeroblob(200000) AS body;
+            CREATE VIRTUAL TABLE local_search USING fts5(body); INSERT INTO local_search VALUES ('pump')""");
+      }
+      SnapshotFile.importSnapshot(site, snapshotFile);
+
+      try (Replica replica = site.openReplica()) {
+        Database database = replica.getDatabase();
+        assertThat(replica.getSchema().getPin()).hasValue(7);
+        assertThat(
+                database.queryLong(
+                    "SELECT length(local_draft.body) FROM local_draft, local_search('pump')"))
+            .isEqualTo(200_000);
+        assertThat(
+                FileWarnings.listWarnings(
+                    database, replica.getSchema().getCatalog(), fleet.clock.getEpochMillis()))
+            .containsExactly(
+                "of the previous data.db in corrupt-1, these were not kept: the rows of job");
       }
     }
   }

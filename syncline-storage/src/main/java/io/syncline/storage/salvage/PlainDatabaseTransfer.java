@@ -1,0 +1,62 @@
+package io.syncline.storage.salvage;
+
+import io.syncline.core.sql.SqlText;
+import io.syncline.storage.Replica;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.sqlite.Database;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Carries over the objects that an application created in a new file after {@code data.db} was
+ * lost.
+ */
+public final class PlainDatabaseTransfer {
+  private PlainDatabaseTransfer() {}
+
+  /**
+   * Copies the objects of {@code previousFile} that {@code target} lacks, and returns descriptions
+   * of the losses.
+   */
+  public static List<String> copyObjects(Path previousFile, Replica target) {
+    SalvageReport report = new SalvageReport();
+    Database database = target.getDatabase();
+    database.executeScript("PRAGMA ignore_check_constraints = ON");
+    try (Database source = Database.openReadOnly(previousFile)) {
+      SchemaObject.readApplicationObjects(source).stream()
+          .sorted(Comparator.comparing(SchemaObject::isTrigger))
+          .forEachOrdered(
+              object ->
+                  report.tryStep(
+                      object.getKey(),
+                      () ->
+                          database.runInTransaction(
+                              () -> copyObject(source, object, target, report))));
+    }
+    return report.getLosses();
+  }
+
+  private static void copyObject(
+      Database source, SchemaObject object, Replica target, SalvageReport report) {
+    Database database = target.getDatabase();
+    if (database.queryLong(
+            "SELECT 1 FROM sqlite_schema WHERE name = ? COLLATE NOCASE", object.name())
+        != 0) {
+      if (object.isTable()
+          && source.queryLong("SELECT 1 FROM " + SqlText.quoteIdentifier(object.name())) != 0) {
+        report.addLoss("the rows of " + object.name());
+      }
+    } else if (target.getSchema().getCatalog().findLiveTable(object.tableName()).isPresent()) {
+      report.addLoss(object.getKey()); // It could be drift, and has not seen the snapshot's rows.
+    } else if (!SchemaRows.hasTree(object)) {
+      SchemaRows.declareObjects(database, List.of(object));
+      database.executeScript("SELECT 1 FROM sqlite_schema LIMIT 1"); // Fails if it is malformed.
+    } else {
+      ApplicationStubs.createObject(database, object);
+      if (object.isTable() && !ReadableRows.copyRows(source, database, object.name())) {
+        report.addLoss("the unreadable rows of " + object.name());
+      }
+    }
+  }
+}
