@@ -8,6 +8,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.merge.WriterMode;
@@ -157,6 +158,34 @@ class AwaitedWriteTest {
 
     mergeBatches(reader, regained);
     assertThat(replayAndReadStates()).containsExactly("'1'", "'last'");
+  }
+
+  @Test
+  @ExpectedFailure("sync13")
+  void holdsUpdateOfDefaultWhileInsertIsInTransit() {
+    insertSecondJob();
+    fleet.publishMigration("ALTER TABLE job ADD note TEXT");
+    List.of(updater, reader).forEach(fleet::applyMigrations);
+
+    mergeBatches(reader, fleet.commitBatch(updater, "UPDATE job SET note = 'urgent'"));
+
+    assertThat(queryRows(reader, "SELECT count(note) FROM job")).containsExactly("0");
+  }
+
+  @Test
+  @ExpectedFailure("sync29")
+  void omitsUpdateOfCollectedRowWhileEarlierBatchIsHeld() {
+    mergeBatches(reader, fleet.commitBatch(inserter, "DELETE FROM job"));
+    fleet.advanceClock(1_000);
+    new Collector(reader.getDatabase(), reader.getSchema(), reader.getOutbox(), fleet)
+        .advanceIfDue(fleet.getEpochMillis(), 0, true);
+    reader.compactRowClocks();
+    fleet.commitBatch(inserter, "INSERT INTO job VALUES (2, 'in transit')");
+    mergeBatches(
+        reader, fleet.commitBatch(inserter, "INSERT INTO job VALUES (3, 'held')"), updateAllJobs());
+
+    assertThat(queryRows(reader, "SELECT reason FROM syncline_quarantine"))
+        .containsExactly("'predecessor'");
   }
 
   private Batch insertSecondJob() {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +56,21 @@ class ClonedSiteMergeTest {
   @Test
   void holdsSecondBatchOfCloneThatIs60BatchesBehind() {
     assertSecondBatchIsHeld(60);
+  }
+
+  @Test
+  void holdsBatchOfCloneWhosePredecessorIsHeldBelowFloor() {
+    fleet.executeSql(
+        reader,
+        "CREATE TRIGGER local_veto BEFORE INSERT ON job WHEN NEW.id = 2 BEGIN SELECT RAISE(ABORT, 'no'); END");
+    mergeBatches(reader, fleet.commitBatch(clone, "INSERT INTO job VALUES (2, 'first')"));
+    Batch second = fleet.commitBatch(clone, "INSERT INTO job VALUES (3, 'second')");
+    IntStream.range(0, 80)
+        .forEach(index -> mergeBatches(reader, writeState(original, "state " + index)));
+
+    mergeBatches(reader, second);
+
+    assertThat(queryRows(reader, "SELECT state FROM job WHERE id > 1")).isEmpty();
   }
 
   private void assertSecondBatchIsHeld(int originalBatchCount) {

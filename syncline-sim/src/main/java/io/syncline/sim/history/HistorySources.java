@@ -39,7 +39,7 @@ final class HistorySources {
       // A clone's unsealed edit has no batch under which its row could be provisional.
       if (!source.equals(site) && (!hasClones || source.getReplica().getOutbox().isEmpty())) {
         source.auditStatements();
-        if (site.restoreHistory(source.getReplica(), source.getReceivedBatches(), hasClones)) {
+        if (site.restoreHistory(source.getReplica(), source.getReceivedBatches())) {
           site.getProvisionalRows().addRows(source.getProvisionalRows());
 
           return "replica" + sites.indexOf(source);
@@ -67,7 +67,7 @@ final class HistorySources {
       headquarters.applyMigrations(schema.getMigrations().subList(0, site.getLatestVersion()));
       headquarters.mergeBatches(batches.stream().map(SealedBatch::batch).toList());
       headquarters.replayQuarantine();
-      return site.restoreHistory(headquarters.getReplica(), batches, hasClones);
+      return site.restoreHistory(headquarters.getReplica(), batches);
     }
   }
 }

@@ -15,6 +15,7 @@ import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.row.Horizon;
@@ -204,10 +205,10 @@ final class ModeledSite implements AutoCloseable {
    * Returns whether {@code source}, which has received {@code sourceBatches}, could supply the
    * clocks.
    */
-  boolean restoreHistory(Replica source, List<SealedBatch> sourceBatches, boolean hasClones) {
-    // Without clones, the site must notice each batch that it lacks and that hides a timestamp.
+  boolean restoreHistory(Replica source, List<SealedBatch> sourceBatches) {
+    // The site must notice each batch that it lacks and that hides a timestamp.
     List<SealedBatch> pendingBatches =
-        sourceBatches.stream().filter(batch -> hasClones || received.containsBatch(batch)).toList();
+        sourceBatches.stream().filter(received::containsBatch).toList();
     if (driver.restoreHistory(source) != HistoryRestoration.Outcome.COMPLETE) {
       return false;
     }
@@ -320,10 +321,7 @@ final class ModeledSite implements AutoCloseable {
         droppedValueChecker.checkDroppedValues(getReplica(), appliedBatches));
     long heldEditCount =
         getReplica().getStatus().quarantinedEditCount()
-            - getReplica()
-                .getDatabase()
-                .queryLong(
-                    "SELECT count(*) FROM _syncline_pending_update WHERE EXISTS (SELECT 1 FROM _syncline_held)");
+            - getReplica().getDatabase().queryLong("SELECT count(*)" + PendingUpdates.LISTED_SQL);
     if (heldEditCount != received.countHeldEdits(version)) {
       throw new PropertyViolationException(
           Text.format(

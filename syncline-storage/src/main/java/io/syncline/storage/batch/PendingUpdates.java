@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Indexes the merged updates that no table shows because their row's INSERT is not applied. Their
- * values are in the row's clock. While the site holds batches, one of which may have that INSERT,
- * the quarantine lists them with the reason {@value #REASON}. It always lists the site's own
- * updates of a row that has vanished without a DELETE.
+ * values are in the row's clock. While the site holds earlier batches, one of which may have that
+ * INSERT, the quarantine lists them with the reason {@value #REASON}. It always lists the site's
+ * own updates of a row that has vanished without a DELETE.
  */
 public final class PendingUpdates {
   static final String REASON = "missing_row";
@@ -25,12 +25,13 @@ public final class PendingUpdates {
   private static final String TABLE = "_syncline_pending_update";
 
   private static final String IS_LISTED_SQL =
-      "(EXISTS (SELECT 1 FROM _syncline_held) OR EXISTS (SELECT 1 FROM _syncline_conflict AS own"
+      "(coalesce(_syncline_pending_update.clock > (SELECT min(min_clock) FROM _syncline_held), 0)"
+          + " OR EXISTS (SELECT 1 FROM _syncline_conflict AS own"
           + " WHERE (own.table_id, own.row_key, own.clock) = (_syncline_pending_update.table_id,"
           + " _syncline_pending_update.row_key, _syncline_pending_update.clock) AND own.winner_clock IS NULL))";
 
   /** The FROM and WHERE clauses of the listed updates. */
-  static final String LISTED_SQL = " FROM " + TABLE + " WHERE " + IS_LISTED_SQL + " ";
+  public static final String LISTED_SQL = " FROM " + TABLE + " WHERE " + IS_LISTED_SQL + " ";
 
   private final InternalRowWriter writer;
   private final boolean hasHeldBatches;
@@ -55,7 +56,9 @@ public final class PendingUpdates {
   public void recordRow(Table table, @Nullable RowState oldClock, RowState newClock) {
     List<Timestamp> oldTimes = oldClock == null ? List.of() : listUpdateTimes(oldClock);
     List<Timestamp> newTimes =
-        newClock.deleteTime() == null || hasHeldBatches ? listUpdateTimes(newClock) : List.of();
+        (newClock.deleteTime() == null || hasHeldBatches) && !isAdoptedRow(table, newClock)
+            ? listUpdateTimes(newClock)
+            : List.of();
     if (oldTimes.isEmpty() && newTimes.isEmpty()) {
       return;
     }
@@ -64,6 +67,17 @@ public final class PendingUpdates {
         .filter(time -> !newTimes.contains(time))
         .forEach(time -> writer.deleteRow(TABLE, table.getId(), key, time.clock(), time.siteId()));
     newTimes.forEach(time -> writer.putRow(TABLE, table.getId(), key, time.clock(), time.siteId()));
+  }
+
+  /** Such a row never had an INSERT, so it is absent because of a DELETE. */
+  private static boolean isAdoptedRow(Table table, RowState clock) {
+    return !clock.isVisible()
+        && clock.cells().stream()
+            .allMatch(
+                cell ->
+                    cell.replacedTime().equals(Timestamp.ZERO)
+                        && table.getColumn(cell.columnId()).addedVersion()
+                            <= table.getCreatedVersion());
   }
 
   /** Returns a page of the listed updates, by table and key. */
