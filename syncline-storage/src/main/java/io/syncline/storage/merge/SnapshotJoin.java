@@ -158,10 +158,8 @@ final class SnapshotJoin {
 
     ReplicaPosition.recordReplacement(stores.database);
     stores.applied.clear();
-    stores
-        .held
-        .listBatches()
-        .forEach(batch -> stores.held.releaseBatch(batch.header().siteId(), batch.hash()));
+    stores.held.forEachBatch(
+        batch -> stores.held.releaseBatch(batch.header().siteId(), batch.hash()));
     mergeBatchRecords();
     SealedBatches sealedBatches = new SealedBatches(stores.database);
     List<Batch> ownBatches = listMissingOwnBatches(sealedBatches);
@@ -302,18 +300,21 @@ final class SnapshotJoin {
   }
 
   private void mergeQuarantines() {
-    for (Batch batch : new HeldBatches(snapshot).listBatches()) {
-      if (!stores.applied.isApplied(batch)) {
-        stores.held.holdBatch(batch, true);
-      }
-    }
-    for (Batch batch : stores.held.listBatches()) {
-      BatchHeader header = batch.header();
-      if (stores.applied.isApplied(batch)) {
-        stores.held.releaseBatch(header.siteId(), batch.hash());
-      } else if (stores.applied.isPredecessorApplied(header)) {
-        stores.held.unblockSuccessors(header.siteId(), header.predecessor());
-      }
-    }
+    new HeldBatches(snapshot)
+        .forEachBatch(
+            batch -> {
+              if (!stores.applied.isApplied(batch)) {
+                stores.held.holdBatch(batch, true);
+              }
+            });
+    stores.held.forEachBatch(
+        batch -> {
+          BatchHeader header = batch.header();
+          if (stores.applied.isApplied(batch)) {
+            stores.held.releaseBatch(header.siteId(), batch.hash());
+          } else if (stores.applied.isPredecessorApplied(header)) {
+            stores.held.unblockSuccessors(header.siteId(), header.predecessor());
+          }
+        });
   }
 }
