@@ -37,6 +37,10 @@ final class ConnectionLocks {
     runCheck("the transaction was rolled back", this::checkNoLoss);
   }
 
+  void checkQuery() throws SQLException {
+    runCheck("nothing was read", monitor::checkFiles);
+  }
+
   void checkCommit() throws SQLException {
     runCheck(
         "the transaction was rolled back",

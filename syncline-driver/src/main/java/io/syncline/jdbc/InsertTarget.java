@@ -24,7 +24,8 @@ record InsertTarget(String schemaName, String tableName) {
   }
 
   List<String> listKeyColumns(SynclineConnection connection) throws SQLException {
-    return connection.queryTexts(
+    return connection.queryDefinition(
+        this,
         "SELECT name FROM " + formatPragmaCall("table_info") + " WHERE pk ORDER BY pk",
         listArguments());
   }
@@ -32,7 +33,8 @@ record InsertTarget(String schemaName, String tableName) {
   /** Returns whether no index holds its primary key. An insert into a view changes no row. */
   boolean hasRowidKey(SynclineConnection connection) throws SQLException {
     return !connection
-        .queryTexts("SELECT origin FROM " + formatPragmaCall("index_list"), listArguments())
+        .queryDefinition(
+            this, "SELECT origin FROM " + formatPragmaCall("index_list"), listArguments())
         .contains("pk");
   }
 

@@ -14,6 +14,7 @@ import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.Executors;
@@ -167,6 +168,15 @@ final class SharedSite {
 
   Catalog getCatalog() {
     return getDatabase().queryReplica(replica -> replica.getSchema().getCatalog());
+  }
+
+  List<String> queryTexts(String sql, String... parameters) {
+    return getDatabase()
+        .queryReplica(
+            replica ->
+                replica
+                    .getDatabase()
+                    .queryList(sql, row -> row.getString(0), (Object[]) parameters));
   }
 
   ReplicaStatus getStatus() {

@@ -2,7 +2,9 @@ package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.LockWaitLimit;
@@ -148,6 +150,30 @@ final class SynclineConnection extends JDBC4Connection {
   Catalog readCatalog() throws SQLException {
     try {
       return site.getCatalog();
+    } catch (SynclineException e) {
+      throw new SQLException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Runs a query about the definition of {@code target}. A deferred transaction that has read
+   * cannot wait for the write lock, so it asks the site's connection about a table of the main
+   * database.
+   */
+  List<String> queryDefinition(InsertTarget target, String sql, String... parameters)
+      throws SQLException {
+    String nameSql =
+        "SELECT name FROM %s WHERE type IN ('table', 'view') AND name = ? COLLATE NOCASE";
+    try {
+      boolean usesSite =
+          transactions.isDeferredWithoutDefinition()
+              && (target.schemaName().isEmpty()
+                  ? queryTexts(Text.format(nameSql, "sqlite_temp_schema"), target.tableName())
+                      .isEmpty()
+                  : SqlText.isSameName(target.schemaName(), "main"))
+              && !site.queryTexts(Text.format(nameSql, "sqlite_schema"), target.tableName())
+                  .isEmpty();
+      return usesSite ? site.queryTexts(sql, parameters) : queryTexts(sql, parameters);
     } catch (SynclineException e) {
       throw new SQLException(e.getMessage(), e);
     }

@@ -56,6 +56,9 @@ final class TransactionControl {
    */
   private final List<String> savepointNames = new ArrayList<>();
 
+  /** Whether that transaction can have changed the schema. */
+  private boolean hasDefinition;
+
   private boolean isRollbackPending;
   private boolean isAutoCommit = true;
   private boolean isReadOnly;
@@ -93,6 +96,11 @@ final class TransactionControl {
     hasOtherDatabase = true;
   }
 
+  /** Returns whether a deferred transaction is open that has the committed schema. */
+  boolean isDeferredWithoutDefinition() {
+    return isTransactionExpected && !isImmediate && !hasDefinition;
+  }
+
   boolean hasBusyHandler() {
     return restarts.hasBusyHandler();
   }
@@ -128,9 +136,10 @@ final class TransactionControl {
   /** Runs one statement inside the transaction that it needs. A write must run to its end. */
   <T> T runStatement(CheckedSql sql, SqlCall<T> statement) throws SQLException {
     Access access = sql.access();
-    if (access == Access.NONE
-        || access == Access.UTILITY
-        || (access == Access.READ && isAutoCommit)) {
+    if (access == Access.NONE || access == Access.UTILITY) {
+      return statement.call();
+    } else if (access == Access.READ && isAutoCommit) {
+      locks.checkQuery();
       return statement.call();
     }
     T result;
@@ -239,6 +248,7 @@ final class TransactionControl {
     reconcileState(sql);
     if (!isTransactionExpected) {
       isImmediate = false;
+      hasDefinition = false;
       savepointNames.clear();
       locks.prepareTransaction();
     } else if (access == Access.WRITE) {
@@ -246,6 +256,7 @@ final class TransactionControl {
     } else if (access != Access.READ) {
       locks.checkCommit();
     }
+    hasDefinition |= sql.definition() != null;
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
     } else if (isTransactionExpected

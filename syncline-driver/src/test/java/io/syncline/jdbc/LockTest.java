@@ -48,6 +48,19 @@ class LockTest extends FleetTestBase {
   }
 
   @Test
+  void failsManualCommitThatLostItsLocks() throws Exception {
+    try (Connection idle = DriverManager.getConnection(url);
+        Connection connection = DriverManager.getConnection(url)) {
+      connection.setAutoCommit(false);
+      executeSql(connection, INSERT);
+      readSiteFile("data.db-shm");
+      assertThatThrownBy(connection::commit).hasMessageContaining("outside SQLite");
+      assertThat(connection.isClosed()).isTrue();
+      assertThat(queryColumn(idle, SELECT_IDS)).isEmpty();
+    }
+  }
+
+  @Test
   void restoresDatabaseLockOnInterruptedThread() throws Exception {
     try (Connection connection = DriverManager.getConnection(url)) {
       connection.setAutoCommit(false);

@@ -56,7 +56,7 @@ public final class MigrationWorkflow {
 
   private void checkUnreplicated(String tableName, List<MigrationPlan> plans) {
     boolean isLocal =
-        SqlText.isLocalName(tableName)
+        (SqlText.isLocalName(tableName) && !tableName.contains(","))
             || Stream.concat(
                     schema.getMigrations().stream(), plans.stream().map(MigrationPlan::migration))
                 .anyMatch(migration -> migration.getCatalog().hasLocalObject(tableName));
