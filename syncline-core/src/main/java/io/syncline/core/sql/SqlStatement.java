@@ -5,8 +5,10 @@ import static io.syncline.core.sql.StatementKind.CREATE_INDEX;
 import static io.syncline.core.sql.StatementKind.CREATE_TRIGGER;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** One statement, without its semicolon, classified but not validated. Immutable. */
 public final class SqlStatement {
@@ -112,6 +114,22 @@ public final class SqlStatement {
       } else if (cursor.readToken().matches("UPDATE")
           && !(cursor.isAt("OF") || cursor.isAt("ON") || cursor.isAt("SET"))) {
         names.add(cursor.readQualifiedName());
+      }
+    }
+    return names;
+  }
+
+  /** Returns the case-folded column names that the SET clauses assign. */
+  public Set<String> findAssignedNames() {
+    Set<String> names = new HashSet<>();
+    for (TokenCursor cursor = new TokenCursor(tokens); cursor.hasNext(); ) {
+      if (cursor.readToken().matches("SET")) {
+        do {
+          cursor
+              .readUntil("=", "==")
+              .forEach(token -> names.add(SqlText.foldCase(token.getName())));
+          cursor.readUntil(",", ";", "FROM", "WHERE", "ON", "RETURNING");
+        } while (cursor.skipIfAt(","));
       }
     }
     return names;

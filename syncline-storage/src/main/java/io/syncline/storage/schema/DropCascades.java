@@ -8,7 +8,6 @@ import io.syncline.core.value.Value;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.outbox.OutboxEditor.Operation;
 import io.syncline.storage.outbox.OutboxEditor.Write;
-import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayDeque;
@@ -36,12 +35,12 @@ final class DropCascades {
   private final ReferenceReplica reference;
   private final SchemaInspection inspection;
   private final List<ForeignKey> foreignKeys = new ArrayList<>();
-  private final List<SchemaObject> publishedTriggers = new ArrayList<>();
+  private final CascadeTriggers.Definitions definitions;
 
   /**
    * The outbox records of one cascade, including the writes that it caused in turn.
    *
-   * @param isAmbiguous whether it is either a further DROP TABLE or an application's own statement
+   * @param isAmbiguous whether it is either a DROP TABLE or an application's own statement
    */
   record Cascade(
       ForeignKey foreignKey,
@@ -84,10 +83,10 @@ final class DropCascades {
           MigrationPlanner.createEmptyCopy(
               schema.getMigrations().subList(0, schema.getVersion()))) {
         tables.forEach(table -> foreignKeys.addAll(listForeignKeys(published, table)));
-        SchemaObject.readApplicationObjects(published).stream()
-            .filter(SchemaObject::isTrigger)
-            .forEach(publishedTriggers::add);
+        definitions = CascadeTriggers.Definitions.readDefinitions(schema.getCatalog(), published);
       }
+    } else {
+      definitions = new CascadeTriggers.Definitions(schema.getCatalog(), List.of(), List.of());
     }
   }
 
@@ -156,8 +155,8 @@ final class DropCascades {
   }
 
   /**
-   * Of several statements that left no referring row, the cascade is the one that changed a merged
-   * referring row, or else the largest. Each other one that changed a referring row is ambiguous.
+   * Of several statements that left no referring row, each that changed a referring row can be the
+   * cascade. If none did, it is the largest.
    */
   private List<Cascade> findCascadesOfKey(ForeignKey foreignKey) {
     List<CascadeCandidate> candidates = new ArrayList<>(findCandidates(foreignKey));
@@ -165,26 +164,30 @@ final class DropCascades {
         Comparator.comparing((CascadeCandidate candidate) -> candidate.minStartSequence < 0)
             .thenComparingLong(candidate -> candidate.rowCount)
             .reversed());
-    List<Cascade> cascades = new ArrayList<>();
-    for (CascadeCandidate candidate : candidates) {
-      if (cascades.isEmpty() || candidate.minStartSequence != ParentRows.NEVER) {
-        cascades.add(
-            new Cascade(
-                foreignKey,
-                candidate.inferPrefix(),
-                candidate.lastSequence,
-                candidate.rowCount,
-                !cascades.isEmpty()));
-      }
-    }
-    return cascades;
+    List<CascadeCandidate> statements =
+        candidates.stream()
+            .filter(
+                candidate ->
+                    candidate.equals(candidates.get(0))
+                        || candidate.minStartSequence != ParentRows.NEVER)
+            .toList();
+    return statements.stream()
+        .map(
+            candidate ->
+                new Cascade(
+                    foreignKey,
+                    candidate.inferPrefix(),
+                    candidate.lastSequence,
+                    candidate.rowCount,
+                    statements.size() > 1))
+        .toList();
   }
 
   /** Returns the statements that left no referring row, newest first. */
   private Deque<CascadeCandidate> findCandidates(ForeignKey foreignKey) {
     ReferringRows rows = new ReferringRows(database, reference, foreignKey);
-    CascadeTriggers beforeTriggers = new CascadeTriggers(publishedTriggers, foreignKey, false);
-    CascadeTriggers afterTriggers = new CascadeTriggers(publishedTriggers, foreignKey, true);
+    CascadeTriggers beforeTriggers = new CascadeTriggers(definitions, foreignKey, false);
+    CascadeTriggers afterTriggers = new CascadeTriggers(definitions, foreignKey, true);
     List<Long> prefixSequences = new ArrayList<>();
     long[] previousMillis = {0};
     Deque<CascadeCandidate> candidates = new ArrayDeque<>();

@@ -3,10 +3,16 @@ package io.syncline.storage.schema;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.sqlite.Database;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Removes edits from the outbox, and notes which rows and cells a repair must then revert. */
@@ -20,9 +26,13 @@ final class RemovedWrites {
   /** Marks a row whose write matches a trigger's writes for the other rows of a cascade. */
   static final int INFERRED_MARKER = -3;
 
+  /** Marks a row whose remaining write can have read the result of a removed write. */
+  static final int DEPENDENT_MARKER = -4;
+
   private final Database database;
   private final OutboxEditor editor;
   private final Set<Integer> tableIds = new HashSet<>();
+  private final NavigableMap<Long, Integer> statementNumbersByLastSequence = new TreeMap<>();
 
   RemovedWrites(Database database, Catalog catalog) {
     this.database = database;
@@ -30,7 +40,8 @@ final class RemovedWrites {
     database.executeScript(
         """
         CREATE TEMP TABLE IF NOT EXISTS _syncline_removed(table_id INTEGER, row_key BLOB,
-          column_id INTEGER, PRIMARY KEY(table_id, row_key, column_id)) WITHOUT ROWID;
+          column_id INTEGER, first_sequence INTEGER, last_sequence INTEGER,
+          PRIMARY KEY(table_id, row_key, column_id)) WITHOUT ROWID;
         DELETE FROM temp._syncline_removed""");
   }
 
@@ -39,7 +50,55 @@ final class RemovedWrites {
     editor.removeWrites(afterSequence, lastSequence);
   }
 
-  void removeCascade(DropCascades.Cascade cascade) {
+  void removeCascades(List<DropCascades.Cascade> cascades) {
+    cascades.forEach(this::removeCascade);
+    cascades.stream()
+        .filter(DropCascades.Cascade::isAmbiguous)
+        .map(DropCascades.Cascade::lastSequence)
+        .sorted(Comparator.reverseOrder())
+        .forEachOrdered(
+            sequence ->
+                statementNumbersByLastSequence.putIfAbsent(
+                    sequence, statementNumbersByLastSequence.size() + 1));
+    if (!cascades.isEmpty()) {
+      editor.forEachWrite(0, Long.MAX_VALUE, this::markDependentWrite);
+    }
+  }
+
+  /**
+   * Returns the number of the last ambiguous cascade that wrote the row; the newest has number 1.
+   */
+  int findStatementNumber(Table table, RowKey key) {
+    return database
+        .queryFirst(
+            "SELECT last_sequence FROM temp._syncline_removed WHERE table_id = ? AND row_key = ? AND column_id = ?",
+            row -> row.getLong(0),
+            table.getId(),
+            key.getBytes(),
+            AMBIGUOUS_MARKER)
+        .map(statementNumbersByLastSequence::ceilingEntry)
+        .map(Map.Entry::getValue)
+        .orElse(1);
+  }
+
+  private void markDependentWrite(OutboxEditor.Write write) {
+    if (write.operation() != OutboxEditor.Operation.DELETE
+        && containsTable(write.table())
+        && database
+            .queryList(
+                "SELECT column_id FROM temp._syncline_removed WHERE table_id = ? AND row_key = ? AND first_sequence < ?",
+                row -> row.getInt(0),
+                write.table().getId(),
+                write.key().getBytes(),
+                write.lastSequence())
+            .stream()
+            .anyMatch(
+                columnId -> columnId == ALL_COLUMNS || write.values().containsKey(columnId))) {
+      addColumnId(write, DEPENDENT_MARKER);
+    }
+  }
+
+  private void removeCascade(DropCascades.Cascade cascade) {
     editor.forEachWrite(
         cascade.afterSequence(),
         cascade.isAmbiguous() ? cascade.lastSequence() : cascade.prefix().lastSequence(),
@@ -82,11 +141,19 @@ final class RemovedWrites {
     }
   }
 
+  /** {@code first_sequence} excludes a DELETE and a write of NULL, which leave no value to read. */
   private void addColumnId(OutboxEditor.Write write, int columnId) {
     database.execute(
-        "INSERT OR IGNORE INTO temp._syncline_removed VALUES (?, ?, ?)",
+        """
+        INSERT INTO temp._syncline_removed VALUES (?1, ?2, ?3, ?4, ?5)
+        ON CONFLICT DO UPDATE SET first_sequence = min(first_sequence, ?4), last_sequence = max(last_sequence, ?5)""",
         write.table().getId(),
         write.key().getBytes(),
-        columnId);
+        columnId,
+        write.operation() == OutboxEditor.Operation.DELETE
+                || Value.NULL.equals(write.values().get(columnId))
+            ? Long.MAX_VALUE
+            : write.lastSequence(),
+        write.lastSequence());
   }
 }

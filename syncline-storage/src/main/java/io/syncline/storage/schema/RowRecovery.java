@@ -25,9 +25,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -53,7 +55,7 @@ final class RowRecovery {
   private final RowCopies supersededRows;
   private final RowCopies oversizedRows;
   private final RowCopies unverifiedRows;
-  private final RowCopies absentRows;
+  private final Map<Integer, RowCopies> absentRowsByStatement = new TreeMap<>();
   private final Set<String> unverifiedReasons = new LinkedHashSet<>();
   private SuspectedLoss suspectedLoss;
   private boolean hadCaptureGap;
@@ -84,7 +86,6 @@ final class RowRecovery {
     supersededRows = new RowCopies(database, table, "local_superseded_");
     oversizedRows = new RowCopies(database, table, "local_oversized_");
     unverifiedRows = new RowCopies(database, table, "local_unverified_");
-    absentRows = new RowCopies(database, table, "local_absent_");
   }
 
   /** Examines every row of a table that lost its capture or its definition. */
@@ -199,8 +200,7 @@ final class RowRecovery {
               String.join("; ", unverifiedReasons),
               unverifiedRows.getName()));
     }
-    if (absentRows.getRowCount() > 0) {
-      needsDecision = true;
+    for (RowCopies absentRows : absentRowsByStatement.values()) {
       messages.add(
           Text.format(
               "%1$s lists %2$,d restored rows that either the schema change or a DELETE had removed; to delete them on every site, pass this to `syncline sql`: DELETE FROM %3$s WHERE (%4$s) IN (SELECT %4$s FROM %5$s)",
@@ -209,6 +209,8 @@ final class RowRecovery {
               quoteIdentifier(table.getName()),
               joinKeyNames(),
               quoteIdentifier(absentRows.getName())));
+      context.report.problems().add(String.join(". ", messages));
+      messages.clear();
     }
     if (!messages.isEmpty()) {
       (needsDecision ? context.report.problems() : context.report.actions())
@@ -285,6 +287,11 @@ final class RowRecovery {
       keepUnverifiedRow(key, "their writes were undone as part of a DROP TABLE");
       needsDecision |= isAmbiguous;
     }
+    if (values != null && revertedIds.contains(RemovedWrites.DEPENDENT_MARKER)) {
+      keepUnverifiedRow(
+          key, "a later write can include the effect of a trigger that a DROP TABLE fired");
+      needsDecision = true;
+    }
     if (expected.isReplaced()) {
       recoverReplacedRow(expected, values);
     } else if (values == null) {
@@ -292,7 +299,7 @@ final class RowRecovery {
         recoverAbsentRow(
             expected, loss.isWholeTable() || isRowReverted || suspectedLoss.hasLostRows());
         if (isRowReverted ? isAmbiguous : suspectedLoss.isAmbiguous()) {
-          absentRows.keepRow(key);
+          keepAbsentRow(key);
         }
       }
     } else if (expected.isVisible()) {
@@ -457,6 +464,16 @@ final class RowRecovery {
             index ->
                 new Cell(table.getCellColumns().get(index).id(), Timestamp.ZERO, values.get(index)))
         .toList();
+  }
+
+  /** Each statement that can be an application's DELETE has its own list. */
+  private void keepAbsentRow(RowKey key) {
+    absentRowsByStatement
+        .computeIfAbsent(
+            context.removedWrites.findStatementNumber(table, key),
+            number ->
+                new RowCopies(database, table, "local_absent_" + (number == 1 ? "" : number + "_")))
+        .keepRow(key);
   }
 
   private void keepSupersededRow(RowKey key, Delivery delivery) {

@@ -299,16 +299,18 @@ public final class SchemaRepair {
   private RemovedWrites removeCascades(
       DropCascades cascades, ReferenceReplica reference, boolean canRecoverRows) {
     RemovedWrites removedWrites = new RemovedWrites(database, schema.getCatalog());
-    for (DropCascades.Cascade cascade : cascades.findCascades()) {
+    List<DropCascades.Cascade> foundCascades = cascades.findCascades();
+    for (DropCascades.Cascade cascade : foundCascades) {
       if (!canRecoverRows) {
         throw new ReferenceNeededException(
             cascade.foreignKey().child().getName(), cascade.toString());
-      } else if (!reference.isEmpty()) {
-        removedWrites.removeCascade(cascade);
       }
       report
           .actions()
           .add(cascade + (reference.isEmpty() ? "; that replicates" : "; restored them"));
+    }
+    if (!reference.isEmpty()) {
+      removedWrites.removeCascades(foundCascades);
     }
     removedWrites.removeWrites(0, 0); // Makes a running sync examine the outbox again.
     return removedWrites;

@@ -123,12 +123,87 @@ class RepairInferenceTest {
 
     List<String> problems = fleet.repairDevice(fleet.writeReference()).problems();
 
-    assertThat(problems).singleElement().asString().contains("local_absent_line");
+    assertThat(problems).hasSize(2).first().asString().contains("local_absent_line");
     if (isDeleteIntended) {
       executeSuggestedDelete(problems.get(0));
     }
     assertThat(queryConverged("SELECT count(*), sum(id = 'd') FROM line"))
         .isEqualTo(isDeleteIntended ? "4,0" : "5,1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "d"})
+  void listsEachPossibleDeleteSeparately(String insertedId) {
+    executeStatements(
+        "$ENFORCE; DELETE FROM line WHERE job < 9; INSERT INTO line VALUES ('"
+            + insertedId
+            + "', 1); $REBUILD");
+
+    List<String> problems = fleet.repairDevice(fleet.writeReference()).problems();
+
+    assertThat(problems).hasSize(2).last().asString().contains("local_absent_2_line");
+    executeSuggestedDelete(problems.get(1));
+    assertThat(queryConverged("SELECT * FROM line WHERE job < 9"))
+        .isEqualTo("'" + insertedId + "',1");
+  }
+
+  static Stream<Arguments> listTriggerTimesAndWrites() {
+    return Stream.of(
+            "UPDATE stock SET id = id + 10 WHERE id = OLD.job",
+            "UPDATE stock SET rowid = rowid + 10 WHERE id = OLD.job",
+            "UPDATE stock SET (code, id) = (code + 10, id + 10) WHERE id = OLD.job",
+            "UPDATE OR REPLACE stock SET code = code + 3 WHERE id = OLD.job",
+            "UPDATE stock SET serial = serial + 3 WHERE id = OLD.job",
+            "INSERT INTO stock VALUES (OLD.job + 10, NULL, OLD.job)")
+        .flatMap(write -> Stream.of("BEFORE", "AFTER").map(time -> Arguments.of(time, write)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTriggerTimesAndWrites")
+  void undoesImplicitWritesOfCascadeTrigger(String triggerTime, String writeSql) {
+    fleet.publishMigration(
+        """
+        CREATE TABLE stock(id INTEGER PRIMARY KEY, code INTEGER UNIQUE, serial INTEGER UNIQUE ON CONFLICT REPLACE);
+        CREATE TABLE label(id INTEGER PRIMARY KEY, stock INTEGER REFERENCES stock ON UPDATE CASCADE ON DELETE CASCADE);
+        CREATE TRIGGER restock $TIME DELETE ON line BEGIN $WRITE; END"""
+            .replace("$TIME", triggerTime)
+            .replace("$WRITE", writeSql));
+    fleet
+        .depot
+        .getDatabase()
+        .executeScript(
+            "INSERT INTO stock SELECT value, value, value FROM json_each('[1,2,3,4,5,6]'); INSERT INTO label SELECT id, id FROM stock");
+    String querySql = "SELECT * FROM stock UNION ALL SELECT *, 0 FROM label ORDER BY 1, 3";
+    String expectedRows = queryConverged(querySql);
+    executeStatements("$ENFORCE; $REBUILD");
+
+    assertThat(fleet.repairDevice(fleet.writeReference()).problems()).isEmpty();
+
+    assertThat(queryConverged(querySql)).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          $REBUILD; UPDATE stock SET quantity = quantity - 1 => 1
+          $REBUILD; REPLACE INTO stock SELECT id, quantity - 1, note FROM stock => 1
+          $REBUILD; UPDATE stock SET note = 1 => 0
+          UPDATE stock SET quantity = quantity - 1; $REBUILD => 0
+          """)
+  void reportsWriteThatDependsOnCascadeTrigger(String sql, int problemCount) {
+    fleet.publishMigration(
+        """
+        CREATE TABLE stock(id INTEGER PRIMARY KEY, quantity INTEGER, note);
+        CREATE TRIGGER restock AFTER DELETE ON line BEGIN UPDATE stock SET quantity = quantity + 1; END""");
+    fleet.depot.getDatabase().executeScript("INSERT INTO stock VALUES (1, 100, NULL)");
+    queryConverged(JOBS);
+    executeStatements("$ENFORCE; " + sql);
+
+    assertThat(fleet.repairDevice(fleet.writeReference()).problems())
+        .hasSize(problemCount)
+        .allMatch(problem -> problem.contains("local_unverified_stock"));
   }
 
   /** All statements get one wall time, as if they ran within a millisecond. */

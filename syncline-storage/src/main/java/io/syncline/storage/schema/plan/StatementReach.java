@@ -67,15 +67,7 @@ final class StatementReach {
    * also that of its column.
    */
   static Set<String> findAssignedColumns(SqlStatement statement, DraftObjects draft) {
-    Set<String> names = new HashSet<>();
-    for (TokenCursor cursor = new TokenCursor(statement.getTokens()); cursor.hasNext(); ) {
-      if (cursor.readToken().matches("SET")) {
-        do {
-          cursor.readUntil("=", "==").forEach(token -> names.add(foldCase(token.getName())));
-          cursor.readUntil(",", ";", "FROM", "WHERE", "ON", "RETURNING");
-        } while (cursor.skipIfAt(","));
-      }
-    }
+    Set<String> names = new HashSet<>(statement.findAssignedNames());
     for (String tableName : statement.findWrittenTables()) {
       TableLineage table = draft.findLineage(tableName);
       if (table != null) {
