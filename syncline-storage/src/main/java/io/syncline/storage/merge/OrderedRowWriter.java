@@ -1,20 +1,29 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.TokenCursor;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableOrder;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
  * Writes batches through SQL so that a local trigger can read the merged rows of its parents and of
  * the tables without triggers. A table that this moves before a trigger gets its deletes last,
- * because that trigger may read the deleted rows too.
+ * because that trigger may read the deleted rows too, unless its own triggers depend on their
+ * order.
  */
 final class OrderedRowWriter {
   private final MergeStores stores;
@@ -38,6 +47,10 @@ final class OrderedRowWriter {
       List<Table> deferredTables = listDeferredTables(decoded, sortedTables);
       if (deferredTables.isEmpty()) {
         writeTables(decoded, sortedTables, changes -> changes);
+        return result;
+      }
+      if (deferredTables.stream().anyMatch(this::hasOrderDependentTriggers)) {
+        writeDeletesFirst(decoded, sortedTables, deferredTables);
         return result;
       }
       writeTables(decoded, List.of(), changes -> changes);
@@ -93,6 +106,79 @@ final class OrderedRowWriter {
       }
     }
     return deferredTables;
+  }
+
+  /**
+   * Returns whether a late DELETE trigger could undo the effect of another trigger of the table.
+   */
+  private boolean hasOrderDependentTriggers(Table table) {
+    Set<String> deleteOutputs = new HashSet<>();
+    Set<String> otherOutputs = new HashSet<>();
+    for (SchemaObject trigger : listTriggers(table)) {
+      Set<String> outputs = trigger.hasTriggerEvent("DELETE") ? deleteOutputs : otherOutputs;
+      trigger.parseSql().findWrittenTables().forEach(name -> outputs.add(SqlText.foldCase(name)));
+    }
+    return !Collections.disjoint(deleteOutputs, otherOutputs);
+  }
+
+  /**
+   * Defers no delete. Instead, the changes whose triggers may read a deleted row of {@code
+   * deferredTables} come first, in creation order.
+   */
+  private void writeDeletesFirst(
+      DecodedBatches decoded, List<Table> sortedTables, List<Table> deferredTables) {
+    Predicate<Table> followsNewerTable =
+        table ->
+            deferredTables.stream()
+                .anyMatch(
+                    deferred ->
+                        deferred.getId() > table.getId()
+                            && sortedTables.indexOf(deferred) < sortedTables.indexOf(table));
+    List<Table> splitTables =
+        sortedTables.stream().filter(table -> triggeredTableIds.contains(table.getId())).toList();
+    List<Table> earlyUpdateTables =
+        splitTables.stream().filter(followsNewerTable).filter(this::readsOldReference).toList();
+    BiPredicate<Table, RowState> isEarly =
+        (table, row) ->
+            TableChanges.isDelete(row)
+                || (row.insertTime() == null && earlyUpdateTables.contains(table));
+    writeTables(
+        decoded,
+        decoded.listTables(catalog),
+        changes ->
+            splitTables.contains(changes.table())
+                ? changes.selectRows(
+                    row -> isEarly.test(changes.table(), row), /* includesDroppedRows= */ false)
+                : changes);
+    decodeAndWriteTables(
+        splitTables,
+        changes ->
+            changes.selectRows(
+                row -> !isEarly.test(changes.table(), row), /* includesDroppedRows= */ true));
+  }
+
+  /** Returns whether an UPDATE trigger of {@code table} reads OLD beyond the row's key. */
+  private boolean readsOldReference(Table table) {
+    for (SchemaObject trigger : listTriggers(table)) {
+      for (TokenCursor cursor = trigger.parseSql().skipObjectName(); cursor.hasNext(); ) {
+        if (SqlText.isSameName(cursor.readToken().getName(), "old") && cursor.skipIfAt(".")) {
+          String name = cursor.readToken().getName();
+          if (trigger.hasTriggerEvent("UPDATE")
+              && !table.getKeyColumns().stream()
+                  .allMatch(key -> SqlText.isSameName(key.name(), name))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private List<SchemaObject> listTriggers(Table table) {
+    return SchemaObject.readApplicationObjects(stores.database).stream()
+        .filter(
+            object -> object.isTrigger() && object.isLocal() && object.belongsTo(table.getName()))
+        .toList();
   }
 
   /** A fold consumes its input, so each further pass decodes the batches again. */

@@ -10,6 +10,7 @@ import io.syncline.storage.batch.DroppedValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Changes to one table, in key order.
@@ -43,17 +44,29 @@ record TableChanges(
 
   /** Returns only the deleted rows if {@code selectsDeletes}, and otherwise everything else. */
   TableChanges selectRows(boolean selectsDeletes) {
+    return selectRows(
+        row -> isDelete(row) == selectsDeletes, /* includesDroppedRows= */ !selectsDeletes);
+  }
+
+  TableChanges selectRows(Predicate<RowState> filter, boolean includesDroppedRows) {
     TableChanges selected =
         new TableChanges(
-            table, new ArrayList<>(), new ArrayList<>(), selectsDeletes ? List.of() : droppedRows);
+            table,
+            new ArrayList<>(),
+            new ArrayList<>(),
+            includesDroppedRows ? droppedRows : List.of());
     forEachRow(
         (row, unfolded) -> {
-          if ((row.deleteTime() != null && !row.isVisible()) == selectsDeletes) {
+          if (filter.test(row)) {
             selected.rows.add(row);
             selected.unfoldedRows.addAll(unfolded);
           }
         });
     return selected;
+  }
+
+  static boolean isDelete(RowState row) {
+    return row.deleteTime() != null && !row.isVisible();
   }
 
   /** Folds in a change whose key is not less than the previous one's. */

@@ -48,9 +48,10 @@ public final class GeneratedValues {
         List<Token> expression =
             column.findConstraint(Constraint.Kind.GENERATED).orElseThrow().operand();
         inputNames.addAll(definition.findInputColumns(expression));
+        // A REAL column rounds an integer above 2^53, and a comparison does not.
         differences.add(
             Text.format(
-                "WHEN %s COLLATE BINARY IS NOT +(%s) THEN 1",
+                "WHEN %1$s COLLATE BINARY IS NOT +(%2$s) AND NOT (typeof(%1$s) = 'real' AND %1$s NOT BETWEEN -9e15 AND 9e15 AND %1$s IS CAST((%2$s) AS REAL)) THEN 1",
                 quoteIdentifier(column.name()), SqlText.getSource(definition.sql(), expression)));
       }
     }

@@ -28,6 +28,9 @@ final class PeerQueries {
         if (tokens.get(index - 1).matchesAny("FROM", "JOIN", ",", ".")
             && tokens.get(index).isIdentifier()
             && trigger.belongsTo(tokens.get(index).getName())) {
+          if (tokens.get(index - 1).matchesAny("JOIN", ",")) {
+            return false;
+          }
           queries.add(readQuery(tokens.subList(index, tokens.size())));
         }
       }
@@ -53,13 +56,22 @@ final class PeerQueries {
   }
 
   private static boolean isPeerQuery(List<Token> query) {
-    return query.stream().anyMatch(PeerQueries::isNewRow)
+    return readsOneTable(query)
+        && query.stream().anyMatch(PeerQueries::isNewRow)
         && IntStream.range(0, query.size() - 1)
             .filter(index -> isNewRow(query.get(index)))
             .allMatch(
                 index ->
                     isSameColumnTest(query, index - 2, index + 1)
                         || isSameColumnTest(query, index + 1, index + 3));
+  }
+
+  /** A join or a subquery can lead from NEW to any other row. */
+  private static boolean readsOneTable(List<Token> query) {
+    return query.stream().noneMatch(token -> token.matchesAny("JOIN", "USING", "SELECT"))
+        && query.stream()
+            .takeWhile(token -> !token.matches("WHERE"))
+            .noneMatch(token -> token.matchesAny(",", "ON"));
   }
 
   private static boolean isSameColumnTest(List<Token> query, int leftIndex, int rightIndex) {

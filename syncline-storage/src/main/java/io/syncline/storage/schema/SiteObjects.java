@@ -15,7 +15,10 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.ReferenceRules;
 import io.syncline.storage.schema.definition.SchemaBaseline;
 import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TableInfo;
+import io.syncline.storage.schema.definition.TextKeyProbe;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,13 +28,17 @@ import java.util.regex.Pattern;
 
 /** Adapts the objects that only one site has to a migration, in its transaction. */
 final class SiteObjects {
-  /** Lists the objects that a migration removed or renamed, until the user drops it. */
+  /**
+   * Lists the objects that a migration removed, renamed or could not fire, until the user drops it.
+   */
   private static final String REMOVED_OBJECT_TABLE = "local_removed_object";
 
   private static final String CREATE_TABLE_SQL =
       "CREATE TABLE " + REMOVED_OBJECT_TABLE + "(name TEXT, change TEXT, sql TEXT)";
   private static final String REMOVAL =
       "a migration removed it, because it does not compile on the new schema";
+  private static final String MISSED_CHANGES =
+      "a migration replaced the rows of its table without firing it, so the tables that it writes may need a refill";
 
   private final ReplicaSchema schema;
   private final Database database;
@@ -73,6 +80,7 @@ final class SiteObjects {
   void runPreservingObjects(
       List<Migration> migrations, Set<SchemaObject> blamedObjects, Runnable work) {
     List<String> replacedTables = listReplacedTables(migrations.get(0));
+    Catalog previous = schema.getCatalog();
     List<SchemaObject> detachedObjects = new ArrayList<>();
     if (schema.getVersion() > 0 && !listOwnObjects().isEmpty() && schema.findDrift().isEmpty()) {
       List<SqlStatement> definitions =
@@ -89,6 +97,7 @@ final class SiteObjects {
           .filter(
               object ->
                   blamedObjects.contains(object)
+                      || isViewTrigger(object)
                       || replacedTables.stream().anyMatch(object::belongsTo))
           .forEach(detachedObjects::add);
       detachedObjects.stream()
@@ -99,10 +108,20 @@ final class SiteObjects {
               definitions.stream()
                   .anyMatch(statement -> isSameName(statement.getObjectName(), object.name())));
     }
+    List<ReplacedTableTriggers> replacedTriggers =
+        replacedTables.stream()
+            .map(name -> new ReplacedTableTriggers(database, previous, migrations.get(0), name))
+            .toList();
     work.run();
+    detachedObjects.removeIf(
+        object -> SchemaObject.find(database, object.type(), object.name()).isPresent());
     detachedObjects.stream()
         .sorted(Comparator.comparing(SchemaObject::isTrigger))
         .forEachOrdered(this::restoreObject);
+    removeIntegerKeyTriggers(previous);
+    for (ReplacedTableTriggers triggers : replacedTriggers) {
+      triggers.fireTriggers().forEach(trigger -> recordChange(trigger, MISSED_CHANGES));
+    }
     if (!detachedObjects.isEmpty()) {
       schema.getRunner().reinstallCapture(schema.getCatalog());
     }
@@ -156,11 +175,65 @@ final class SiteObjects {
           Text.format(
               "ALTER TABLE %s RENAME TO %s",
               quoteIdentifier(object.name()), quoteIdentifier(newName)));
+      renameContentTable(object.name(), newName);
       recordChange(object, "a migration needed its name, so it is now " + newName);
     } else {
+      listOwnObjects().stream()
+          .filter(trigger -> trigger.isTrigger() && trigger.belongsTo(object.name()))
+          .forEach(trigger -> recordChange(trigger, "a migration removed it with its view"));
       object.drop(database);
       if (object.isView() || object.parseSql().containsSequence("CREATE", "UNIQUE")) {
         recordChange(object, "a migration needed its name and removed it");
+      }
+    }
+  }
+
+  /** ALTER TABLE does not update the {@code content} option of a full-text table. */
+  private void renameContentTable(String oldName, String newName) {
+    for (SchemaObject index : listOwnObjects()) {
+      index
+          .findContentToken()
+          .filter(token -> isSameName(token.getName(), oldName))
+          .map(
+              token ->
+                  index.sql().substring(0, token.start())
+                      + SqlText.quoteString(newName)
+                      + index.sql().substring(token.getEnd()))
+          .ifPresent(
+              sql ->
+                  SchemaTable.editRows(
+                      database,
+                      () ->
+                          database.execute(
+                              "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+                              sql,
+                              index.name())));
+    }
+  }
+
+  /** DROP VIEW also drops such a trigger. */
+  private boolean isViewTrigger(SchemaObject object) {
+    return object.isTrigger()
+        && SchemaObject.find(database, "view", object.tableName()).isPresent();
+  }
+
+  /** Removes the own triggers that would fail every write, because a key has become text. */
+  private void removeIntegerKeyTriggers(Catalog previous) {
+    Catalog catalog = schema.getCatalog();
+    for (Table table : previous.getLiveTables()) {
+      Table successor = catalog.getTable(table.getId());
+      if (!successor.isDropped() && successor.hasKeyValuesOf(table)) {
+        continue;
+      }
+      for (SchemaObject object : listOwnObjects()) {
+        if (object.isTrigger()
+            && object.belongsTo(successor.getName())
+            && TextKeyProbe.rejectsKey(
+                database, object, table, TableInfo.readTable(database, successor.getName()))) {
+          object.drop(database);
+          recordChange(
+              object, "a migration removed it, because it stores the new text key as an integer");
+        }
       }
     }
   }

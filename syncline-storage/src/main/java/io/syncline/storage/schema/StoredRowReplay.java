@@ -3,7 +3,6 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.sql.SqlText;
-import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo;
@@ -27,21 +26,14 @@ final class StoredRowReplay {
   private final String copyName;
   private final List<String> columnNames = new ArrayList<>();
   private final List<String> keyConditions = new ArrayList<>(List.of("1"));
-  private final boolean hasSequenceTable;
-  private final Optional<Long> sequence;
+  private final Runnable sequenceRestorer;
 
   private StoredRowReplay(Database database, String tableName) {
     this.database = database;
     this.tableName = tableName;
     copyName = "temp." + quoteIdentifier("_syncline_replayed_" + tableName);
     TableInfo table = TableInfo.readTable(database, tableName);
-    if (!table.hasRowidAlias()
-        && database.queryLong("SELECT wr FROM pragma_table_list(?)", tableName) == 0) {
-      Stream.of("rowid", "_rowid_", "oid")
-          .filter(name -> table.findColumn(name).isEmpty())
-          .findFirst()
-          .ifPresent(columnNames::add);
-    }
+    findHiddenRowidName(database, table).ifPresent(columnNames::add);
     if (columnNames.isEmpty()) {
       table
           .key()
@@ -55,14 +47,33 @@ final class StoredRowReplay {
       keyConditions.add(Text.format("%1$s = NEW.%1$s", columnNames.get(0)));
     }
     table.getStoredColumns().forEach(column -> columnNames.add(quoteIdentifier(column.name())));
-    hasSequenceTable = SchemaObject.find(database, "table", "sqlite_sequence").isPresent();
-    sequence =
-        hasSequenceTable
-            ? database.queryFirst(
-                "SELECT seq FROM main.sqlite_sequence WHERE name = ? COLLATE NOCASE",
-                row -> row.getLong(0),
-                tableName)
-            : Optional.empty();
+    sequenceRestorer = saveSequence(database, tableName);
+  }
+
+  static Optional<String> findHiddenRowidName(Database database, TableInfo table) {
+    return table.hasRowidAlias()
+            || database.queryLong("SELECT wr FROM pragma_table_list(?)", table.name()) != 0
+        ? Optional.empty()
+        : Stream.of("rowid", "_rowid_", "oid")
+            .filter(name -> table.findColumn(name).isEmpty())
+            .findFirst();
+  }
+
+  /** Returns an action that restores the present key counter of {@code tableName}. */
+  static Runnable saveSequence(Database database, String tableName) {
+    if (SchemaObject.find(database, "table", "sqlite_sequence").isEmpty()) {
+      return () -> {};
+    }
+    String condition = " WHERE name = ? COLLATE NOCASE";
+    Optional<Long> sequence =
+        database.queryFirst(
+            "SELECT seq FROM main.sqlite_sequence" + condition, row -> row.getLong(0), tableName);
+    return () ->
+        sequence.ifPresentOrElse(
+            value ->
+                database.execute(
+                    "UPDATE main.sqlite_sequence SET seq = ?" + condition, value, tableName),
+            () -> database.execute("DELETE FROM main.sqlite_sequence" + condition, tableName));
   }
 
   /** Creates {@code triggers} and fires only them. Rows, rowids and key counters stay unchanged. */
@@ -106,9 +117,7 @@ final class StoredRowReplay {
   }
 
   private static boolean isInsertTrigger(SchemaObject trigger) {
-    TokenCursor cursor = trigger.parseSql().skipObjectName();
-    cursor.readUntil("INSERT", "UPDATE", "DELETE");
-    return cursor.skipIfAt("INSERT", "ON");
+    return trigger.hasTriggerEvent("INSERT");
   }
 
   private void fireTriggers(List<SchemaObject> allTriggers, List<String> laterTableNames) {
@@ -199,13 +208,6 @@ final class StoredRowReplay {
               qualifiedName, String.join(", ", columnNames), copyName));
     }
     database.executeScript("DROP TABLE " + copyName);
-    if (sequence.isPresent()) {
-      database.execute(
-          "UPDATE main.sqlite_sequence SET seq = ? WHERE name = ? COLLATE NOCASE",
-          sequence.get(),
-          tableName);
-    } else if (hasSequenceTable) {
-      database.execute("DELETE FROM main.sqlite_sequence WHERE name = ? COLLATE NOCASE", tableName);
-    }
+    sequenceRestorer.run();
   }
 }

@@ -92,6 +92,86 @@ class LocalObjectMigrationTest {
             TestSite.queryRows(fleet.plain, "SELECT count(*) FROM job WHERE notes LIKE 'pump%'"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(code TEXT PRIMARY KEY, notes TEXT) STRICT",
+        "(code TEXT COLLATE NOCASE PRIMARY KEY, notes TEXT, size NOT NULL DEFAULT 3)",
+        "(notes TEXT, code TEXT, PRIMARY KEY (notes, code)) WITHOUT ROWID",
+        "(id INTEGER PRIMARY KEY AUTOINCREMENT, code TEXT UNIQUE, notes TEXT)"
+      })
+  void firesTriggersOnceForEditsBeforeKeyChange(String definition) {
+    String auditSql =
+        """
+        CREATE TABLE local_audit(event);
+        CREATE TRIGGER local_audit_insert BEFORE INSERT ON job WHEN new.code NOT IN (SELECT code FROM job) BEGIN
+          INSERT INTO local_audit VALUES ('+' || new.code); END;
+        CREATE TRIGGER local_audit_key AFTER UPDATE OF code ON job BEGIN INSERT INTO local_audit VALUES ('key'); END;
+        CREATE TRIGGER local_audit_update AFTER UPDATE ON job BEGIN INSERT INTO local_audit VALUES (old.notes || new.notes); END;
+        CREATE TRIGGER local_audit_delete AFTER DELETE ON job BEGIN INSERT INTO local_audit VALUES ('-' || old.code); END;
+        """;
+    fleet.migrate("INSERT INTO job VALUES ('a', 'pump'), ('b', 'valve'), ('c', 'hose')");
+    fleet.migrate(auditSql);
+    fleet.replicas.forEach(
+        site -> site.getDatabase().executeScript(auditSql.replace("local_audit", "local_own")));
+    fleet.editRows(
+        fleet.headquarters,
+        "DELETE FROM job WHERE code = 'a'; UPDATE job SET notes = 'seal' WHERE code = 'b'; INSERT INTO job VALUES ('d', 'fan')");
+    fleet.migrate(
+        "CREATE TABLE copy"
+            + definition
+            + "; INSERT INTO copy(code, notes) SELECT * FROM job; DROP TABLE job; ALTER TABLE copy RENAME TO job");
+    for (Replica site : fleet.replicas) {
+      for (String name : List.of("local_audit", "local_own")) {
+        assertThat(TestSite.queryRows(site.getDatabase(), "SELECT * FROM " + name))
+            .containsExactlyInAnyOrder("'-a'", "'valveseal'", "'+d'");
+      }
+      assertThat(TestSite.queryRows(site.getDatabase(), "SELECT code || notes FROM job"))
+          .containsExactlyInAnyOrder("'bseal'", "'chose'", "'dfan'");
+      assertThat(site.getSchema().findBrokenLocalObjects()).isEmpty();
+      assertThat(site.getSchema().findDrift()).isEmpty();
+    }
+    fleet.editRows(fleet.laptop, "UPDATE job SET notes = 'belt'");
+    fleet.syncAll();
+    assertPlainRows("SELECT code, notes FROM job ORDER BY code");
+  }
+
+  @Test
+  void reportsTriggerIfKeyChangeComputesKeys() {
+    fleet.migrate(
+        """
+        INSERT INTO job VALUES ('a', 'pump'); CREATE TABLE local_draft(code); INSERT INTO local_draft VALUES ('a');
+        CREATE TRIGGER local_delete AFTER DELETE ON job BEGIN DELETE FROM local_draft WHERE code = old.code; END""");
+    fleet.migrate(
+        "CREATE TABLE copy(code TEXT PRIMARY KEY, notes TEXT); INSERT INTO copy SELECT upper(code), notes FROM job; DROP TABLE job; ALTER TABLE copy RENAME TO job");
+    assertPlainRows("SELECT * FROM local_draft");
+    assertThat(fleet.laptop.getSchema().findBrokenLocalObjects())
+        .extracting(Obstacle::object)
+        .containsExactly("local_delete");
+  }
+
+  @Test
+  void removesOnlyOwnTriggerThatRejectsTextKey() {
+    fleet.migrate("CREATE TABLE part(id INTEGER PRIMARY KEY)");
+    fleet
+        .laptop
+        .getDatabase()
+        .executeScript(
+            """
+        CREATE TABLE local_log(id INTEGER PRIMARY KEY, part_id);
+        CREATE TRIGGER local_key AFTER INSERT ON part BEGIN INSERT INTO local_log(id) VALUES (new.id); END;
+        CREATE TRIGGER local_value AFTER INSERT ON part BEGIN INSERT INTO local_log(part_id) VALUES (new.id); END""");
+    fleet.migrate(
+        "CREATE TABLE copy(id TEXT PRIMARY KEY); INSERT INTO copy SELECT 'P' || id FROM part; DROP TABLE part; ALTER TABLE copy RENAME TO part");
+    fleet.editRows(fleet.headquarters, "INSERT INTO part VALUES ('P1')");
+    fleet.syncAll();
+    assertThat(TestSite.queryRows(fleet.laptop.getDatabase(), "SELECT part_id FROM local_log"))
+        .containsExactly("'P1'");
+    assertThat(fleet.laptop.getSchema().findBrokenLocalObjects())
+        .extracting(Obstacle::object)
+        .containsExactly("local_key");
+  }
+
   private static String generateWrite(Random random, String code) {
     return List.of(
             "",

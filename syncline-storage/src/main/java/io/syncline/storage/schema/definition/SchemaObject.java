@@ -5,6 +5,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
@@ -116,6 +117,11 @@ public record SchemaObject(String type, String name, String tableName, String sq
 
   /** Returns the {@code content} option of a full-text table, which no rename updates. */
   public Optional<String> findContentTableName() {
+    return findContentToken().map(Token::getName);
+  }
+
+  /** Returns the token of the nonempty {@code content} option. */
+  public Optional<Token> findContentToken() {
     if (!sql.startsWith("CREATE VIRTUAL")) {
       return Optional.empty();
     }
@@ -123,9 +129,16 @@ public record SchemaObject(String type, String name, String tableName, String sq
     return IntStream.range(2, tokens.size())
         .filter(
             index -> tokens.get(index - 2).matches("CONTENT") && tokens.get(index - 1).matches("="))
-        .mapToObj(index -> tokens.get(index).getName())
-        .filter(name -> !name.isEmpty())
+        .mapToObj(tokens::get)
+        .filter(token -> !token.getName().isEmpty())
         .findFirst();
+  }
+
+  /** Returns whether this trigger has {@code event}, which is INSERT, UPDATE or DELETE. */
+  public boolean hasTriggerEvent(String event) {
+    TokenCursor cursor = parseSql().skipObjectName();
+    cursor.readUntil("INSERT", "UPDATE", "DELETE");
+    return cursor.isAt(event);
   }
 
   public String getDropSql() {

@@ -13,6 +13,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.ReferenceRules;
 import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.definition.TextKeyProbe;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,12 @@ final class RebuiltTableObjects {
   private final Map<String, SchemaObject> objectsByName = new LinkedHashMap<>();
 
   private final Set<String> detachedNames = new HashSet<>();
+
+  /**
+   * The objects of tables whose name the file does not reuse, although a copy may continue them.
+   */
+  private final Set<String> orphanedNames = new HashSet<>();
+
   private final Set<String> keptKeys = new HashSet<>();
   private final Set<String> droppedNames = new HashSet<>();
 
@@ -54,10 +61,11 @@ final class RebuiltTableObjects {
       case DROP_TRIGGER, DROP_INDEX, CREATE_INDEX, CREATE_TRIGGER -> objectsByName.remove(name);
       default -> {}
     }
-    if (entry.isRebuildDrop()) {
+    if (entry.getKind() == StatementKind.DROP_TABLE) {
+      Set<String> names = entry.isRebuildDrop() ? detachedNames : orphanedNames;
       draft.getObjects().stream()
           .filter(object -> object.belongsTo(name))
-          .forEach(object -> detachedNames.add(foldCase(object.name())));
+          .forEach(object -> names.add(foldCase(object.name())));
     } else if (entry.getKind() == StatementKind.CREATE_TRIGGER) {
       SchemaObject trigger =
           new SchemaObject("trigger", name, statement.getTableName(), entry.sql());
@@ -76,11 +84,25 @@ final class RebuiltTableObjects {
   void restoreObjects(List<TableSuccession.Successor> successors) {
     droppedNames.removeIf(
         name -> draft.getObjects().stream().anyMatch(object -> isSameName(object.name(), name)));
+    for (TableSuccession.Successor successor : successors) {
+      Table continued = successor.previous();
+      if (continued != null && droppedNames.remove(foldCase(continued.getName()))) {
+        objectsByName.values().stream()
+            .filter(object -> object.belongsTo(continued.getName()))
+            .filter(object -> !hasReplacement(object, successor.info().name()))
+            .map(object -> foldCase(object.name()))
+            .filter(orphanedNames::contains)
+            .forEach(detachedNames::add);
+      }
+    }
     for (SchemaObject object : objectsByName.values()) {
       if (!isDetached(object) || droppedNames.stream().anyMatch(name -> usesTable(object, name))) {
         continue;
       }
       Table table = previous.findLiveTable(object.tableName()).orElseThrow();
+      if (object.isTrigger()) {
+        checkKeyType(object, table, successors);
+      }
       if (object.isTrigger()
           && successors.stream().anyMatch(successor -> table.equals(successor.previous()))) {
         keptKeys.add(object.getKey());
@@ -108,6 +130,34 @@ final class RebuiltTableObjects {
 
   List<String> listKeptNames() {
     return objectsByName.values().stream().filter(this::isKept).map(SchemaObject::name).toList();
+  }
+
+  private boolean hasReplacement(SchemaObject object, String tableName) {
+    return object.isTrigger()
+        && draft.getObjects().stream()
+            .anyMatch(
+                other ->
+                    other.isTrigger()
+                        && other.belongsTo(tableName)
+                        && TransformTriggers.isReplacement(object, other));
+  }
+
+  private void checkKeyType(
+      SchemaObject trigger, Table table, List<TableSuccession.Successor> successors) {
+    if (successors.stream()
+        .filter(
+            successor ->
+                table.equals(successor.previous()) || trigger.belongsTo(successor.info().name()))
+        .anyMatch(
+            successor ->
+                TextKeyProbe.rejectsKey(draft.getDatabase(), trigger, table, successor.info()))) {
+      diagnostics.setLocation(trigger.getKey());
+      diagnostics.addObstacle(
+          Text.format(
+              "it stores the key of %s as an integer, and the rebuild makes that key text",
+              table.getName()),
+          "drop or replace the trigger in this file");
+    }
   }
 
   private boolean isDetached(SchemaObject object) {

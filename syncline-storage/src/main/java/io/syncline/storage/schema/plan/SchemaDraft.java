@@ -182,7 +182,8 @@ public final class SchemaDraft implements AutoCloseable {
       session.executeStatement(entry);
     } else if (new StatementRules(objects, diagnostics).checkStatement(statement)) {
       rebuiltTableObjects.traceDefinition(entry);
-      localStatements.recordIfLocal(entry);
+      localStatements.recordIfLocal(
+          session.isCascadingDrop(entry) ? markForeignKeyActions(entry) : entry);
       dependsOnRows |= definitionTracer.applyStatement(entry);
       recordEffect(entry, "");
     } else {
@@ -191,12 +192,18 @@ public final class SchemaDraft implements AutoCloseable {
     return true;
   }
 
+  private static MigrationScript.Entry markForeignKeyActions(MigrationScript.Entry entry) {
+    return new MigrationScript.Entry(
+        ForeignKeyActions.STEP_PREFIX + entry.sql(),
+        entry.line(),
+        entry.parsed(),
+        entry.isOutline());
+  }
+
   private void traceDataStatement(MigrationScript.Entry entry) {
     session.compileStatement(entry);
-    String stepSql =
-        (session.isEnforcingForeignKeys() ? ForeignKeyActions.STEP_PREFIX : "") + entry.sql();
     if (localStatements.recordIfLocal(
-        new MigrationScript.Entry(stepSql, entry.line(), entry.parsed(), entry.isOutline()))) {
+        session.isEnforcingForeignKeys() ? markForeignKeyActions(entry) : entry)) {
       diagnostics.addLineEffect(entry.line(), "runs on every site, on its own rows");
       return;
     }

@@ -95,6 +95,13 @@ public final class ScriptSession {
     return enforcesForeignKeys;
   }
 
+  /** Returns whether {@code entry}, the next statement, is a DROP TABLE under foreign keys. */
+  boolean isCascadingDrop(MigrationScript.Entry entry) {
+    return entry.getKind() == StatementKind.DROP_TABLE
+        && Boolean.TRUE.equals(foreignKeysSetting)
+        && !entry.isRebuildDrop();
+  }
+
   /** A file that commits the transaction in which its tool runs it ends by opening another. */
   boolean lacksCommit() {
     return isInDeclaredTransaction && !hasCommittedToolTransaction;

@@ -16,6 +16,7 @@ import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
+import io.syncline.storage.schema.step.CopiedColumn;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
@@ -93,6 +94,7 @@ final class TableSteps {
     if (previous == null || present == null) {
       executeStep(target.sql());
       diagnostics.addChange("create table " + table.getName());
+      recordCopiedColumns(target);
       return true;
     }
     Map<Column, String> previousColumns = target.mapPreviousColumns();
@@ -116,6 +118,26 @@ final class TableSteps {
       redefineTable(target, present);
     }
     return true;
+  }
+
+  /** Lets sites match their rows of a replaced table with those of {@code target}. */
+  private void recordCopiedColumns(TargetSchema.TargetTable target) {
+    TableLineage lineage = target.successor().lineage();
+    Table origin = lineage.getOrigin();
+    if (origin == null || !isSameName(origin.getName(), target.table().getName())) {
+      return;
+    }
+    List<CopiedColumn> columns = new ArrayList<>();
+    for (Column column : listLiveColumns(target.table())) {
+      TableLineage.ColumnState state = lineage.getState(column.name());
+      Column stored = state.value().getStoredColumn();
+      if (stored != null && !state.isResidual()) {
+        columns.add(new CopiedColumn(target.table().getName(), column.name(), stored.name()));
+      }
+    }
+    if (!columns.isEmpty()) {
+      executeStep(CopiedColumn.formatStep(columns));
+    }
   }
 
   /** Returns whether ALTER TABLE alone cannot give {@code column} its values. */

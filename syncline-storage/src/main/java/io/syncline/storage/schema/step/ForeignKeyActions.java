@@ -6,6 +6,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
@@ -37,6 +38,27 @@ public final class ForeignKeyActions {
 
   /** Runs {@code sql}. It checks no constraint, because a site's rows must not fail a migration. */
   static void executeStatement(Database database, String sql) {
+    SqlStatement statement = SqlStatement.parse(sql);
+    if (statement.getKind() == StatementKind.DROP_TABLE) {
+      deleteParentRows(database, statement.getObjectName());
+      database.executeScript(sql);
+    } else {
+      executeDataStatement(database, sql);
+    }
+  }
+
+  /** Runs the implicit DELETE of DROP TABLE, which fires no trigger of {@code tableName}. */
+  private static void deleteParentRows(Database database, String tableName) {
+    if (SchemaObject.find(database, "table", tableName).isPresent()
+        && !readReferences(database, new ArrayList<>(List.of(foldCase(tableName)))).isEmpty()) {
+      SchemaObject.readApplicationObjects(database).stream()
+          .filter(object -> object.isTrigger() && object.belongsTo(tableName))
+          .forEach(trigger -> trigger.drop(database));
+      executeDataStatement(database, "DELETE FROM " + quoteIdentifier(tableName));
+    }
+  }
+
+  private static void executeDataStatement(Database database, String sql) {
     List<String> tableNames =
         new ArrayList<>(
             SqlStatement.parse(sql).findWrittenTables().stream()
