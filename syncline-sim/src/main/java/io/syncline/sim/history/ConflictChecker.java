@@ -111,10 +111,6 @@ final class ConflictChecker {
     snapshotSites.add(site);
   }
 
-  void recordReplacement(ModeledSite site) {
-    recordSnapshot(site);
-  }
-
   /** Call once every site has applied every edit. */
   void checkConflicts(HistoryLog log) {
     Set<RowId> exemptRowIds = new HashSet<>(provisionalRowIds);

@@ -173,7 +173,7 @@ final class ModeledSite implements AutoCloseable {
     log.addCount(Counter.REPLACING_SNAPSHOTS, 1);
     removedClock = findReceivedClock();
     droppedValueChecker.excludeBatches(received.getBatches());
-    conflictChecker.recordReplacement(this);
+
     received.clear();
     received.addBatches(ownBatches);
     recordSnapshot(source);

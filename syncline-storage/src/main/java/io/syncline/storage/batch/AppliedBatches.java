@@ -162,9 +162,12 @@ public final class AppliedBatches {
   public void recordApplied(List<Batch> batches) {
     Map<Integer, AppliedChain> chains = new TreeMap<>();
     for (Batch batch : batches) {
-      chains
-          .computeIfAbsent(batch.header().siteId(), this::readChain)
-          .addEntry(batch.toChainHead());
+      BatchHeader header = batch.header();
+      AppliedChain chain = chains.computeIfAbsent(header.siteId(), this::readChain);
+      chain.addEntry(batch.toChainHead());
+      if (!batch.isEnvelope()) {
+        chain.recordVersion(header.schemaVersion(), header.minClock());
+      }
     }
     chains.forEach(this::writeChain);
   }
@@ -311,7 +314,7 @@ public final class AppliedBatches {
         != 0;
   }
 
-  private void forEachChain(BiConsumer<Integer, AppliedChain> consumer) {
+  void forEachChain(BiConsumer<Integer, AppliedChain> consumer) {
     database.forEachRow(
         "SELECT site_id, record FROM _syncline_chain",
         row -> consumer.accept(row.getInt(0), AppliedChain.decode(row.getBytes(1))));

@@ -11,7 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -21,12 +24,21 @@ import java.util.stream.Stream;
  *
  * <p>Layout, in varints: {@code floorSequence}, {@code floorClock}, {@code version1FloorClock};
  * then per entry, oldest first, the sequence, the 16 bytes of the hash, and the signed difference
- * from the previous clock.
+ * from the previous clock. {@link #VERSIONS_MARKER} and pairs of a schema version and its first
+ * clock can follow.
  */
 final class AppliedChain {
   static final int MAX_ENTRY_COUNT = 64;
+  private static final int MAX_VERSION_COUNT = 8;
+
+  /** A padded varint 0, which no sequence is encoded as. */
+  private static final byte[] VERSIONS_MARKER = {(byte) 0x80, 0};
 
   private final Map<Hash, ChainHead> entries = new LinkedHashMap<>();
+
+  /** The clock of the site's first applied batch of each of its latest schema versions. */
+  private final NavigableMap<Integer, Long> firstClocksByVersion = new TreeMap<>();
+
   private long floorSequence;
   private long floorClock;
 
@@ -40,10 +52,18 @@ final class AppliedChain {
     chain.floorClock = reader.readVarint();
     chain.version1FloorClock = reader.readVarint();
     for (long clock = 0; reader.hasRemaining(); ) {
+      int firstByte = reader.peekByte();
+      long sequence = reader.readVarint();
+      if (sequence == 0 && firstByte != 0) {
+        break;
+      }
       ChainHead entry =
-          new ChainHead(reader.readVarint(), Hash.read(reader), clock + reader.readSignedVarint());
+          new ChainHead(sequence, Hash.read(reader), clock + reader.readSignedVarint());
       chain.entries.put(entry.hash(), entry);
       clock = entry.maxClock();
+    }
+    while (reader.hasRemaining()) {
+      chain.recordVersion(reader.readInt("schemaVersion"), reader.readVarint());
     }
     return chain;
   }
@@ -61,7 +81,34 @@ final class AppliedChain {
       writer.writeSignedVarint(entry.maxClock() - clock);
       clock = entry.maxClock();
     }
+    if (!firstClocksByVersion.isEmpty()) {
+      writer.writeBytes(VERSIONS_MARKER);
+      firstClocksByVersion.forEach(
+          (version, firstClock) -> {
+            writer.writeVarint(version);
+            writer.writeVarint(firstClock);
+          });
+    }
     return writer.toByteArray();
+  }
+
+  void recordVersion(int schemaVersion, long clock) {
+    firstClocksByVersion.merge(schemaVersion, clock, Math::min);
+    if (firstClocksByVersion.size() > MAX_VERSION_COUNT) {
+      firstClocksByVersion.pollFirstEntry();
+    }
+  }
+
+  /** Returns the schema version of the site's write at {@code clock}, if that is recorded. */
+  OptionalInt findVersion(long clock) {
+    return firstClocksByVersion.entrySet().stream()
+        .filter(entry -> entry.getValue() <= clock)
+        .mapToInt(Map.Entry::getKey)
+        .max();
+  }
+
+  OptionalInt findOldestVersion() {
+    return firstClocksByVersion.keySet().stream().mapToInt(version -> version).findFirst();
   }
 
   int getEntryCount() {
@@ -186,6 +233,7 @@ final class AppliedChain {
     floorSequence = Math.max(floorSequence, other.floorSequence);
     floorClock = Math.max(floorClock, other.floorClock);
     raiseVersion1Floor(other.version1FloorClock);
+    other.firstClocksByVersion.forEach(this::recordVersion);
     entries.putAll(other.entries);
     List<ChainHead> union =
         entries.values().stream().sorted(Comparator.comparingLong(ChainHead::maxClock)).toList();

@@ -16,7 +16,9 @@ import io.syncline.core.time.Clock;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.Database;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +101,51 @@ public final class MissedEdits {
     for (TableUse use : effects.tables()) {
       Table table = previous.findTable(use.tableId());
       if (table != null && !table.isDropped()) {
-        checkMergedRows(migration, use, table);
+        checkMergedRows(database, migration, use, table, time -> true);
+      }
+    }
+  }
+
+  /**
+   * Checks the writes that only {@code snapshot} has, whose site need not have listed them. Call it
+   * before the snapshot's batches are recorded as applied.
+   */
+  public void checkSnapshot(Database snapshot, List<Table> snapshotTables, SchemaHistory history) {
+    Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
+    Map<Integer, AppliedChain> chains = new HashMap<>();
+    new AppliedBatches(snapshot).forEachChain(chains::put);
+    chains
+        .entrySet()
+        .removeIf(
+            entry ->
+                !isListedAuthor(entry.getKey())
+                    || entry.getValue().getMaxClock()
+                        <= appliedClocks.getOrDefault(entry.getKey(), 0L));
+    int oldestVersion = Integer.MAX_VALUE;
+    for (Map.Entry<Integer, AppliedChain> entry : chains.entrySet()) {
+      AppliedChain chain = entry.getValue();
+      oldestVersion =
+          Math.min(
+              oldestVersion,
+              chain
+                  .findVersion(appliedClocks.getOrDefault(entry.getKey(), 0L))
+                  .orElse(chain.findOldestVersion().orElse(Integer.MAX_VALUE)));
+    }
+    for (int version = history.getVersion(); version > oldestVersion; version--) {
+      Migration migration = history.findMigration(version).orElseThrow();
+      Predicate<@Nullable Timestamp> isNewAndOlder =
+          time -> {
+            AppliedChain chain = time == null ? null : chains.get(time.siteId());
+            return time != null
+                && chain != null
+                && time.clock() > appliedClocks.getOrDefault(time.siteId(), 0L)
+                && chain.findVersion(time.clock()).orElse(Integer.MAX_VALUE)
+                    < migration.getVersion();
+          };
+      for (TableUse use : migration.getResidualEffects().tables()) {
+        snapshotTables.stream()
+            .filter(table -> table.getId() == use.tableId())
+            .forEach(table -> checkMergedRows(snapshot, migration, use, table, isNewAndOlder));
       }
     }
   }
@@ -110,21 +156,35 @@ public final class MissedEdits {
             .anyMatch(entry -> effects.isLate(entry.getKey(), entry.getValue()));
   }
 
-  private void checkMergedRows(Migration migration, TableUse use, Table table) {
-    try (TableRows rows = new TableRows(database, table)) {
-      new RowClocks(database)
+  private void checkMergedRows(
+      Database source,
+      Migration migration,
+      TableUse use,
+      Table table,
+      Predicate<@Nullable Timestamp> isChecked) {
+    try (TableRows rows = new TableRows(source, table)) {
+      new RowClocks(source)
           .forEachClock(
               table,
               row -> {
-                if (hasLateWrite(migration, row)) {
+                if (hasLateWrite(migration, selectWrites(row, isChecked))) {
                   checkRow(
                       migration,
                       migration.getResidualEffects(),
                       use,
-                      row.isVisible() ? rows.loadValues(row.key(), row) : row);
+                      selectWrites(
+                          row.isVisible() ? rows.loadValues(row.key(), row) : row, isChecked));
                 }
               });
     }
+  }
+
+  private static RowState selectWrites(RowState row, Predicate<@Nullable Timestamp> filter) {
+    return new RowState(
+        row.key(),
+        filter.test(row.insertTime()) ? row.insertTime() : null,
+        filter.test(row.deleteTime()) ? row.deleteTime() : null,
+        row.cells().stream().filter(cell -> filter.test(cell.timestamp())).toList());
   }
 
   static boolean hasLateWrite(Migration migration, RowState row) {
