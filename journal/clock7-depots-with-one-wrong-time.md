@@ -6,10 +6,10 @@
 
 **Cause.** A majority of the reached depots sufficed.
 
-**Fix.** Without a steady clock or [three other sites](clock5-rebooted-depot-and-tablet.md), every depot must have answered, and most must agree.
-A dissenter is overruled only if it has stepped, or has rebooted with a later time or with one before the last agreement.
+**Fix.** Without a steady clock or [three other sites](clock5-rebooted-depot-and-tablet.md), most of all depots must agree.
+A majority that boots with one plausible error [still passes](clock15-rebooted-majority-refused-edits.md): `repro/history/fast_depot_majority.py`, an expected failure.
 An error that every witness shares reads like a pause of that length, so no rule can find it; see [restamping](restamping.md).
 
-**Cost.** If all machines have rebooted and one depot is missing or slow, the rest accept no edits until four sites agree.
+**Cost.** If all machines have rebooted and half of the depots are missing, the rest accept no edits until four sites agree.
 
 **Tests.** `RebootedClockTest`, the simulator's `ClockFaults`; `repro/history/k11_two_fast_depots.py`.

@@ -73,9 +73,13 @@ public final class ClockHistory {
     for (int index = 0; index < spans.size(); index++) {
       if (index == spans.size() - 1 || isValidCheck(index, previousCheck)) {
         long errorMillis = previousCheck == null ? 0 : previousCheck.getErrorMillis();
-        new StepSolver(spans.subList(startIndex, index + 1), errorMillis)
-            .computeCorrections()
-            .forEach(item -> corrections.addRange(item.lastSequence(), item.errorMillis()));
+        List<Span> interval = spans.subList(startIndex, index + 1);
+        List<ClockCorrection> intervalCorrections =
+            SlewSolver.isSlewedInterval(interval, errorMillis)
+                ? SlewSolver.computeCorrections(interval, errorMillis)
+                : new StepSolver(interval, errorMillis).computeCorrections();
+        intervalCorrections.forEach(
+            item -> corrections.addRange(item.lastSequence(), item.errorMillis()));
         previousCheck = spans.get(index).end;
         startIndex = index + 1;
       }
@@ -112,26 +116,31 @@ public final class ClockHistory {
   }
 
   /**
-   * Returns whether slewing explains that a clock passed {@code acceptance} without a step. It does
-   * not if the uptime since {@code previousCheck} shows that the clock was right at {@code
-   * refusal}.
+   * Returns whether slewing explains that a clock passed {@code acceptance} without a step. The
+   * uptime since {@code previousCheck} must show the error too, because a depot that was paused
+   * refuses a correct clock with the same readings.
    */
   private static boolean isSlewed(
       @Nullable ClockEvent previousCheck, ClockEvent refusal, ClockEvent acceptance) {
-    OptionalLong predictedMillis =
-        previousCheck == null
-            ? OptionalLong.empty()
-            : previousCheck.predictOffset(refusal.sample());
-    boolean isContradicted =
-        predictedMillis.isPresent()
-            && Math.abs(predictedMillis.getAsLong()) <= MAX_SKEW_MILLIS
-            && Math.abs(predictedMillis.getAsLong() - refusal.offsetMillis()) > MAX_SKEW_MILLIS;
     return refusal.kind() == Kind.CONFIRMED_REFUSAL
-        && !isContradicted
-        && (previousCheck == null || !isDatedAfter(previousCheck, refusal))
+        && previousCheck != null
+        && isOffsetPredicted(previousCheck, refusal)
+        && !isDatedAfter(previousCheck, refusal)
         && ClockSample.canSlew(
             refusal.offsetMillis() - acceptance.offsetMillis(),
             acceptance.getDepotMillis() - refusal.getDepotMillis());
+  }
+
+  /** Slewing can have removed a part of the predicted offset before {@code refusal}. */
+  private static boolean isOffsetPredicted(ClockEvent previousCheck, ClockEvent refusal) {
+    long elapsedMillis = refusal.getDepotMillis() - previousCheck.getDepotMillis();
+    return previousCheck.predictOffset(refusal.sample()).stream()
+        .map(predictedMillis -> predictedMillis - refusal.offsetMillis())
+        .anyMatch(
+            removedMillis ->
+                Math.abs(removedMillis) <= MAX_SKEW_MILLIS
+                    || (Long.signum(removedMillis) == Long.signum(refusal.offsetMillis())
+                        && ClockSample.canSlew(removedMillis, elapsedMillis)));
   }
 
   private static boolean isDatedAfter(ClockEvent check, ClockEvent other) {

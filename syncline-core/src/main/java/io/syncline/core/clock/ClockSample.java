@@ -13,7 +13,7 @@ public record ClockSample(long wallMillis, Uptime uptime) {
   private static final long DRIFT_DIVISOR = 10_000;
 
   /** Linux slews a clock by at most 10.05 percent, and chrony by default by one part in 12. */
-  private static final long SLEW_DIVISOR = 9;
+  static final long SLEW_DIVISOR = 9;
 
   /**
    * Returns whether slewing can change a clock's error by {@code changeMillis} within {@code

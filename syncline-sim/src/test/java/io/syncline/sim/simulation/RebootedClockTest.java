@@ -30,7 +30,7 @@ class RebootedClockTest extends SimulatedFleetTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 1", "3, 1", "3, 2", "4, 2"})
+  @CsvSource({"2, 1", "3, 1", "4, 2", "5, 2"})
   void depotsAndDeviceThatBootFastSealNothing(int depotCount, int fastCount) {
     addDepots(depotCount);
     List<SimulatedSite> fastDepots = fleet.getDepots().subList(0, fastCount);
@@ -52,10 +52,11 @@ class RebootedClockTest extends SimulatedFleetTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2, -100_000})
+  @ValueSource(ints = {0, 2, -2, -100_000})
   void rebootedFleetAcceptsEditsDespiteOneWrongDepot(int errorHours) {
     SimulatedSite wrongDepot = addDepots(3);
     fleet.getSites().forEach(fleet::stopSite);
+    fleet.skipTime(Duration.ofHours(12));
     fleet
         .getSites()
         .forEach(

@@ -68,10 +68,19 @@ final class ProvisionalRefusals {
 
   /**
    * A refusal counts if its depot's clock has not stepped until {@code confirmedSample}, and is
-   * void if it has stepped by the refusal's offset.
+   * void if it has stepped by the refusal's offset. After an earlier {@code confirmedSample} it
+   * counts but stays provisional, because the depot can have been paused since.
    */
   void resolveRefusals(ClockSample confirmedSample) {
     for (Refusal refusal : listRefusals()) {
+      if (refusal.kind == Kind.UNCONFIRMED_REFUSAL
+          && confirmedSample.measureStep(refusal.depotSample).stream()
+              .anyMatch(stepMillis -> Math.abs(stepMillis) <= Clock.MAX_SKEW_MILLIS)) {
+        database.execute(
+            "UPDATE _syncline_clock_event SET kind = ? WHERE id = ?",
+            Kind.CONFIRMED_REFUSAL.name(),
+            refusal.eventId);
+      }
       refusal
           .depotSample
           .measureStep(confirmedSample)

@@ -97,11 +97,38 @@ final class OutboxInterleaver {
   /** No item is later than its successor, so a fast clock does not put the source's edits first. */
   private List<Item> readTargetItems() {
     List<Item> items = readItems(TARGET_PREFIX);
+    correctEventTimes(items);
     for (int index = items.size() - 2; index >= 0; index--) {
       Item item = items.get(index);
       item.orderMillis = Math.min(item.orderMillis, items.get(index + 1).orderMillis);
     }
     return items;
+  }
+
+  /**
+   * Removes a fast clock's error from the {@code orderMillis} of the target's events. A check has
+   * measured its error, and a reading has that of its predecessor. Neither is later than a passed
+   * check of the source that follows it by the uptime.
+   */
+  private void correctEventTimes(List<Item> targetItems) {
+    long previousErrorMillis = 0;
+    long previousOrderMillis = 0;
+    for (Item item : targetItems) {
+      if (item.eventId != 0) {
+        item.orderMillis =
+            database.queryLong(
+                """
+                SELECT min(wall_millis, iif(kind = 'READING', ?, wall_millis - offset_millis), coalesce((
+                  SELECT min(later.wall_millis) FROM source._syncline_clock_event AS later
+                  WHERE later.kind = 'ACCEPTANCE' AND later.origin_id = event.origin_id
+                    AND later.uptime_millis > event.uptime_millis), wall_millis))
+                FROM _syncline_target_clock_event AS event WHERE id = ?""",
+                Math.max(previousOrderMillis, item.wallMillis - previousErrorMillis),
+                item.eventId);
+      }
+      previousErrorMillis = item.wallMillis - item.orderMillis;
+      previousOrderMillis = item.orderMillis;
+    }
   }
 
   /** No item is earlier than what its site had sealed or received, even under a slow clock. */

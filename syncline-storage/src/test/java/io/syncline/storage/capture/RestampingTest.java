@@ -70,6 +70,8 @@ class RestampingTest extends RestampingTestBase {
   @ParameterizedTest
   @ValueSource(longs = {2 * HOUR, 10 * MINUTE})
   void movesEditsBackWhenSlewingCorrectsARefusedClock(long errorMillis) {
+    sealEdits();
+    restartProcess();
     clock.setError(errorMillis);
     commitEdit();
     while (clock.getError() > 5 * MINUTE) {
@@ -85,7 +87,49 @@ class RestampingTest extends RestampingTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 48", "false, 12"})
+  @ValueSource(longs = {0, 3 * HOUR, 5 * DAY})
+  void keepsTimesOfEditsAfterSlewing(long syncDelayMillis) {
+    sealEdits();
+    clock.setError(2 * HOUR);
+    commitEdit();
+    outbox.recordProvisionalRefusal(clock.getError(), true, readDepotClock());
+    commitEdit();
+    clock.advanceTime(DAY);
+    clock.slewClock(-2 * HOUR);
+    commitEdit();
+    commitEditAfter(3 * DAY);
+    clock.advanceTime(syncDelayMillis);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void countsRefusalAfterConfirmationUnlessTheDepotIsCorrected(boolean isDepotCorrect) {
+    ClockSample confirmedSample = readDepotClock();
+    long depotPauseMillis = isDepotCorrect ? 0 : 2 * HOUR;
+    clock.advanceTime(DAY);
+    clock.setError(2 * HOUR - depotPauseMillis);
+    clock.rebootMachine();
+    commitEdit();
+    long depotMillis = clock.getTrueMillis() - depotPauseMillis;
+    outbox.recordProvisionalRefusal(
+        2 * HOUR, false, new ClockSample(depotMillis, new Uptime(7, depotMillis)));
+    clock.advanceTime(12 * HOUR);
+    clock.setError(0);
+    clock.rebootMachine();
+    outbox.resolveProvisionalRefusals(confirmedSample);
+    if (!isDepotCorrect) {
+      outbox.resolveProvisionalRefusals(
+          new ClockSample(
+              clock.getTrueMillis(), new Uptime(7, clock.getTrueMillis() - depotPauseMillis)));
+    }
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 48", "false, 12", "false, 48"})
   void assumesNoSlewingThatTheUptimeOrTheRateExcludes(boolean isCheckedSinceBoot, int hours) {
     if (isCheckedSinceBoot) {
       sealEdits();

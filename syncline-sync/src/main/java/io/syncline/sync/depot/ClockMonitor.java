@@ -217,9 +217,15 @@ final class ClockMonitor {
     return !continuitiesBySite.isEmpty() && isChecked();
   }
 
-  /** Returns whether the clock is verified, and continues a time that another site confirmed. */
+  /**
+   * Returns whether the clock is verified, continues a time that another site confirmed, and has
+   * more agreeing sites than any group of disagreeing devices with {@link #SUFFICIENT_WEIGHT}.
+   */
   boolean allowsRetention() {
-    return isVerified() && getContinuity() == ClockContinuity.STEADY;
+    return isVerified()
+        && getContinuity() == ClockContinuity.STEADY
+        && (sumOpposingWeights() < SUFFICIENT_WEIGHT
+            || continuitiesBySite.size() > findLargestGroup(deviceDisagreements.values()).size());
   }
 
   /** Returns a member of the majority that outvotes this depot, or null if there is none. */
@@ -265,7 +271,7 @@ final class ClockMonitor {
         || (weight >= SUFFICIENT_WEIGHT && weight > sumOpposingWeights() && hasQuorum());
   }
 
-  /** A quorum is one steady clock, several rebooted ones, or all depots whose time is plausible. */
+  /** A quorum is one steady clock, several rebooted ones, or a majority of the depots. */
   private boolean hasQuorum() {
     return continuitiesBySite.containsValue(ClockContinuity.STEADY)
         || Collections.frequency(continuitiesBySite.values(), ClockContinuity.UNMEASURED)
@@ -281,13 +287,18 @@ final class ClockMonitor {
   }
 
   /**
-   * The later of two times wins conflicts, so a majority does not overrule a plausible earlier one.
+   * A majority never overrules a steady clock. If its own time is far from {@link
+   * #agreementMillis}, it also overrules neither an unreachable depot nor a plausible earlier time.
    */
   private boolean canOverruleDepot(int depotId) {
     Disagreement other = disagreements.get(depotId);
-    return other != null
-        && other.weight() < SUFFICIENT_WEIGHT
-        && (other.weight() == 0
+    boolean isOwnTimePlausible = getOwnWeight() > 0;
+    if (other == null) {
+      return isOwnTimePlausible;
+    }
+    return other.weight() < SUFFICIENT_WEIGHT
+        && (isOwnTimePlausible
+            || other.weight() == 0
             || other.offsetMillis() < 0
             || clock.getEpochMillis() - other.offsetMillis()
                 < agreementMillis - Clock.MAX_SKEW_MILLIS);

@@ -2,8 +2,6 @@ package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
-import io.syncline.core.clock.ClockEvent;
-import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
@@ -14,7 +12,9 @@ import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.snapshot.TransferProgress;
+import io.syncline.sync.wire.ClockComparison;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -81,8 +81,8 @@ public final class SnapshotFile {
 
   /**
    * Exports a snapshot with the unsent edits of a device, which only {@link #importSnapshot}
-   * accepts. They are sealed in a copy, with their earliest possible times unless the uptime
-   * confirms the clock, and the file has the device's wall time for a clock check. Blocks.
+   * accepts. They are sealed in a copy, with their earliest possible times if a refusal or the
+   * uptime shows a clock error, and the file has the device's wall time for a clock check. Blocks.
    */
   public static void exportWithUnsentEdits(Site site, Path file) {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
@@ -93,7 +93,7 @@ public final class SnapshotFile {
         FileWarnings.expectEditsOfCopy(replica.getDatabase(), site.getClock().getEpochMillis());
       }
       try (Replica copy = Replica.open(copyFile, site.getClock())) {
-        if (!isClockConfirmedByUptime(copy.getOutbox(), site.getClock())) {
+        if (hasClockErrorEvidence(copy.getOutbox(), site.getClock())) {
           new OutboxEditor(copy.getDatabase(), copy.getSchema().getCatalog()).clearWallTimes();
         }
         copy.writeSnapshot(snapshot);
@@ -122,12 +122,15 @@ public final class SnapshotFile {
     }
   }
 
-  private static boolean isClockConfirmedByUptime(Outbox outbox, Clock clock) {
-    return outbox
-        .findLastClockCheck()
-        .filter(check -> check.kind() == ClockEvent.Kind.ACCEPTANCE)
-        .filter(check -> check.sample().isContinuedBy(ClockSample.read(clock)))
-        .isPresent();
+  /** A reboot alone is no evidence of an error. */
+  private static boolean hasClockErrorEvidence(Outbox outbox, Clock clock) {
+    return outbox.findClockRefusal().isPresent()
+        || outbox
+            .findLastClockCheck()
+            .filter(
+                check ->
+                    ClockComparison.classifyContinuity(check, clock) == ClockContinuity.STEPPED)
+            .isPresent();
   }
 
   private static void addRecords(ArchiveWriter writer, Site site) throws IOException {

@@ -41,10 +41,10 @@ class ClockMonitorTest {
 
   @Test
   void isNotVerifiedBeforeAllNeighborsWereTried() {
-    updateClockState(false, 2, false);
+    updateClockState(false, 1, false);
     assertThat(monitor.isVerified()).isFalse();
 
-    updateClockState(false, 2, true);
+    updateClockState(false, 1, true);
     assertThat(monitor.isVerified()).isTrue();
   }
 
@@ -62,7 +62,7 @@ class ClockMonitorTest {
 
   @Test
   void losesATieOnlyWhileUnverified() {
-    updateClockState(false, 2, true);
+    updateClockState(false, 1, true);
     monitor.recordDisagreement(2, HOUR_MILLIS, true, UNMEASURED);
     updateClockState(false, 0, true);
     assertThat(monitor.getMajority()).isNull();
@@ -118,7 +118,7 @@ class ClockMonitorTest {
 
   @Test
   void isPlausibleAfterPauseOnceSteadyDeviceAgrees() {
-    updateClockState(false, 2, true);
+    updateClockState(false, 1, true);
     wallMillis += HOUR_MILLIS;
     monitor.resetIfStepped();
     monitor.recordConfirmingPeer(20, Role.DEVICE, UNMEASURED);
@@ -180,6 +180,43 @@ class ClockMonitorTest {
 
     monitor =
         new ClockMonitor(clock, new ClockMonitor.StoredState(AGREEMENT_MILLIS, ownCheck, true));
+    updateClockState(true, 0, true);
+    assertThat(monitor.allowsRetention()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void overrulesDepotAsRebootedMajorityUnlessItIsSteady(int offsetHours) {
+    monitor.recordDisagreement(11, offsetHours * HOUR_MILLIS, false, STEADY);
+    updateClockState(false, 1, true);
+    assertThat(monitor.isWithinBounds()).isFalse();
+
+    monitor.recordDisagreement(11, offsetHours * HOUR_MILLIS, false, UNMEASURED);
+    updateClockState(false, 1, true);
+    assertThat(monitor.isVerified()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 40})
+  void needsEveryDepotToAnswerFarFromTheLastAgreement(int elapsedDays) {
+    wallMillis = AGREEMENT_MILLIS + Duration.ofDays(elapsedDays).toMillis();
+    monitor = new ClockMonitor(clock, new ClockMonitor.StoredState(AGREEMENT_MILLIS, null, false));
+
+    updateClockState(false, 1, true);
+    assertThat(monitor.isWithinBounds()).isFalse();
+    updateClockState(false, 2, true);
+    assertThat(monitor.isVerified()).isTrue();
+  }
+
+  @Test
+  void suspendsRetentionUntilAgreeingSitesOutnumberSteadyDisagreeingDevices() {
+    monitor.recordConfirmingPeer(20, Role.DEVICE, UNMEASURED);
+    updateClockState(true, 0, true);
+    monitor.recordDeviceDisagreement(21, HOUR_MILLIS, STEADY);
+    updateClockState(true, 0, true);
+    assertThat(monitor.allowsRetention()).isFalse();
+
+    monitor.recordConfirmingPeer(22, Role.DEVICE, UNMEASURED);
     updateClockState(true, 0, true);
     assertThat(monitor.allowsRetention()).isTrue();
   }

@@ -73,16 +73,17 @@ final class ClockFaults implements FaultGroup {
     long offsetMillis = drawLargeOffset();
     SimulatedSite first = context.chooseElement(depots);
     SimulatedSite second = context.chooseElement(depots);
-    setDepotOffset(first, offsetMillis);
+    setDepotOffset(first, offsetMillis, true);
     // Two depots share a wrong time server.
     if (depots.size() > 2 && context.random.nextBoolean()) {
-      setDepotOffset(second, offsetMillis);
+      // A majority that boots with one error is indistinguishable from a correct one.
+      setDepotOffset(second, offsetMillis, depots.size() > 3);
     }
     return true;
   }
 
-  private void setDepotOffset(SimulatedSite depot, long offsetMillis) {
-    boolean reboots = !depot.isDown() && context.random.nextBoolean();
+  private void setDepotOffset(SimulatedSite depot, long offsetMillis, boolean canReboot) {
+    boolean reboots = !depot.isDown() && context.random.nextBoolean() && canReboot;
     if (reboots) {
       context.recordStep(depot + " reboots");
       context.powerOff(depot);

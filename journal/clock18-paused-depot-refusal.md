@@ -1,0 +1,14 @@
+# A paused depot's refusal counted as slewing
+
+**Found by** an independent, model-run test of the clock fixes.
+
+**Symptom.** A depot lost two hours in a pause and refused a correct laptop, whose edits moved back at a sync 20 hours later.
+
+**Cause.** A pause that stops both of the depot's clocks leaves it confirmed. [Slewing](clock3-slewed-correction.md) was assumed unless the laptop's uptime contradicted it.
+
+**Fix.** Slewing is assumed only if the device's own uptime has measured the error too.
+
+**Cost.** A tablet that boots fast and is slewed has the same readings as that laptop, and keeps its advantage.
+Moving correct edits is worse, and one paused depot would do it to every rebooted device.
+
+**Tests.** `RestampingTest`; `repro/history/paused_depot_refusal_counts_as_slewing.py`.
