@@ -17,6 +17,7 @@ import io.syncline.core.value.Value;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.row.TableRows;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -46,7 +48,12 @@ public final class EditExporter {
   private long editCount;
   private long lastEpochSecond = -1;
 
-  private record TableEdit(Table table, RowState change) {}
+  /** The edits of a chunk are written in the order of {@code orderClock}. */
+  private record TableEdit(Table table, RowState change, long orderClock) {
+    TableEdit(Table table, RowState change) {
+      this(table, change, change.getMaxClock());
+    }
+  }
 
   private EditExporter(Replica replica, PrintWriter output) {
     this.replica = replica;
@@ -130,8 +137,21 @@ public final class EditExporter {
     List<TableEdit> edits = new ArrayList<>();
     for (Section section : chunk.decodeSections()) {
       Table table = catalog.getTable(section.getTableId());
+      Set<Integer> uniqueColumnIds = findUniqueColumnIds(table);
       section.forEachRow(
           row -> {
+            // Another row can have taken a freed UNIQUE value before this row's last write.
+            row.cells().stream()
+                .filter(cell -> uniqueColumnIds.contains(cell.columnId()))
+                .map(Cell::timestamp)
+                .max(Comparator.naturalOrder())
+                .filter(
+                    time ->
+                        time.clock() < row.getMaxClock()
+                            && row.insertTime() == null
+                            && row.deleteTime() == null)
+                .ifPresent(time -> edits.add(new TableEdit(table, row, time.clock())));
+
             Timestamp deleteTime = row.deleteTime();
             if (deleteTime != null) {
               edits.add(new TableEdit(table, RowState.ofDelete(row.key(), deleteTime)));
@@ -143,8 +163,20 @@ public final class EditExporter {
             }
           });
     }
-    edits.sort(Comparator.comparingLong(edit -> edit.change.getMaxClock()));
+    edits.sort(Comparator.comparingLong(TableEdit::orderClock));
     edits.forEach(this::writeEdit);
+  }
+
+  private Set<Integer> findUniqueColumnIds(Table table) {
+    return table.getUniqueConstraints().stream()
+        .flatMap(
+            constraint ->
+                SchemaObject.find(replica.getDatabase(), "index", constraint.indexName()).stream())
+        .flatMap(
+            index ->
+                table.getLiveColumns().stream().filter(column -> index.containsName(column.name())))
+        .map(Column::id)
+        .collect(Collectors.toSet());
   }
 
   private void writeEdit(TableEdit edit) {

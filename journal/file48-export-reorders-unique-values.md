@@ -1,0 +1,11 @@
+# Export reorders UNIQUE values
+
+Found by an independent, model-run test of the operator's tools. The script failed if a sealed batch moved a UNIQUE value and then
+updated the first row again.
+
+**Cause.** A batch folds each row's edits, and the script ordered the row by its last one.
+
+**Fix.** Such an UPDATE is also written at the time of its last write to a UNIQUE column. A batch lacks intermediate values, so if
+that column was written twice, the script still fails and changes nothing.
+
+**Tests.** `repro/operations/export_reorders_unique_values.py`; `export_swaps_unique_values.py` shows what remains.
