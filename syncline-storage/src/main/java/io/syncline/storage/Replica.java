@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Obstacle;
@@ -274,8 +275,23 @@ public final class Replica implements AutoCloseable {
             });
   }
 
-  /** Runs {@link ReplicaSchema#applyPendingMigrations}. */
+  /**
+   * Runs {@link ReplicaSchema#applyPendingMigrations(boolean)}. Headquarters never awaits row
+   * clocks, since no other site may have them.
+   */
   public void applyPendingMigrations() {
+    changeReporter.runAndReportMigrations(
+        () -> schema.applyPendingMigrations(siteId != Migration.AUTHOR_SITE_ID));
+  }
+
+  /**
+   * Applies a migration that awaits row clocks, and later ones. Call it before a snapshot load,
+   * which supplies their rows.
+   */
+  public void applyAwaitingMigrations() {
+    if (heldBatches.listResidualBatchesAwaitingHistory(schema.getVersion() + 1).isEmpty()) {
+      return;
+    }
     changeReporter.runAndReportMigrations(schema::applyPendingMigrations);
   }
 
@@ -384,6 +400,7 @@ public final class Replica implements AutoCloseable {
 
   /** Joins a snapshot at or below this schema version, keeping unsent edits and local objects. */
   public MergeResult mergeSnapshot(Path snapshotFile) {
+    applyAwaitingMigrations();
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
     return new SnapshotCrossCheck(this, clock)
         .checkJoin(

@@ -68,6 +68,7 @@ final class ReplicaUpgrade {
   private static void extendVersion2(Database database, Clock clock) {
     ReplicaFormat.recordFormat(database);
     HeldBatches.extendTable(database);
+    new HeldBatches(database).resetRequiredVersions();
     Outbox.extendClockTables(database);
     SkippedEntries.markReplica(database);
     ResidualBlocks.extendTable(database);

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A laptop has collected a write, and holds an older one of the same value. */
@@ -153,6 +154,59 @@ class HistoryRestorationTest {
     deliverBatch(missing, laptop);
     assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
     assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'paid'", "'late'", "'b'", "'c'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+"""
+UPDATE contact SET note = 'late'                 | 1 late b,2 again c,4 late a        | 0
+INSERT INTO contact VALUES (5, 'late', 'x')      | 1 new b,2 again c,4 new a,5 late x | 0
+DELETE FROM contact WHERE id = 1                 | 2 again c,4 new a                  | 0
+UPDATE contact SET fax = 'x' WHERE id = 3        | 1 new b,2 again c,4 new a          | 0
+UPDATE contact SET fax = 'x' WHERE id = 1        | 1 new b,2 again c,4 new a          | 1
+DELETE FROM contact WHERE id = 2                 | 1 new b,2 again c,4 new a          | 1
+""")
+  void pinnedSiteHoldsOnlyEditsThatDependOnDroppedClocks(
+      String sql, String expectedRows, int expectedHeldCount) {
+    deliverBatch(secondLateBatch, depot, laptop);
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+    deliverBatch(update, author);
+    deliverBatch(delete, author);
+    fixture.publishMigration("CREATE TABLE contact(id INTEGER PRIMARY KEY, note TEXT, fax TEXT)");
+    List.of(depot, laptop, author).forEach(fixture::applyMigrations);
+    deliverBatch(
+        fixture.commitBatch(
+            depot, "INSERT INTO contact SELECT value, 'new', 'a' FROM json_each('[1,2,3,4]')"),
+        depot,
+        laptop,
+        author);
+    Batch lateBatch = fixture.commitBatch(author, sql);
+    deliverBatch(
+        fixture.commitBatch(
+            depot,
+"""
+UPDATE contact SET fax = 'b' WHERE id = 1; DELETE FROM contact WHERE id IN (2, 3);
+INSERT INTO contact VALUES (2, 'again', 'c')"""),
+        depot,
+        laptop);
+    fixture.advanceClock(1_000);
+    new Collector(laptop.getDatabase(), laptop.getSchema(), laptop.getOutbox(), fixture)
+        .advanceIfDue(fixture.getEpochMillis(), 0, true);
+    while (laptop.compactRowClocks()) {}
+    assertThat(queryRows(laptop, "SELECT * FROM _syncline_clock_run")).isEmpty();
+    laptop.getSchema().setPin(2);
+    fixture.publishMigration("ALTER TABLE contact DROP fax");
+    List.of(depot, laptop).forEach(fixture::applyMigrations);
+    deliverBatch(lateBatch, depot, laptop);
+
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+
+    assertThat(queryRows(laptop, "SELECT group_concat(concat_ws(' ', id, note, fax)) FROM contact"))
+        .containsExactly("'" + expectedRows + "'");
+    assertThat(laptop.getQuarantine().listHeldEdits(0, 10)).hasSize(expectedHeldCount);
   }
 
   /** Commits before the laptop's horizon. */

@@ -199,7 +199,8 @@ class HeadquartersRollbackTest extends SimulatedFleetTestBase {
       Backup.restoreBackup(
           site.getDirectory(), directory.resolve(site + ".backup"), site.getHost());
     }
-    sites.forEach(fleet::startSite);
+    sites.forEach(SimulatedSite::start);
+    sites.forEach(site -> fleet.awaitResult(site.getStartup()));
     fleet.getScheduler().runFor(60_000);
   }
 
@@ -215,12 +216,14 @@ class HeadquartersRollbackTest extends SimulatedFleetTestBase {
     fleet.getScheduler().runFor(10_000);
     fleet.stopSite(headquarters);
     Path controlFile = headquarters.getDirectory().resolve("control.db");
-    String markerSql = "SELECT value FROM local_state WHERE name = 'incarnation_fingerprint'";
+    String markerSql =
+        "SELECT value, checksum FROM local_state WHERE name = 'incarnation_fingerprint'";
     try (Database later = Database.open(controlFile, headquarters.getHost());
         Database earlier = Database.open(image.resolve("control.db"), headquarters.getHost())) {
       earlier.execute(
-          "UPDATE local_state SET value = ? WHERE name = 'incarnation_fingerprint'",
-          later.queryFirst(markerSql, row -> row.getBytes(0)).orElseThrow());
+          "UPDATE local_state SET value = ?, checksum = ? WHERE name = 'incarnation_fingerprint'",
+          later.queryFirst(markerSql, row -> row.getBytes(0)).orElseThrow(),
+          later.queryFirst(markerSql, row -> row.getLong(1)).orElseThrow());
     }
     for (String name : List.of("data.db", "log.db", "control.db")) {
       DatabaseFiles.deleteDatabase(headquarters.getDirectory().resolve(name));

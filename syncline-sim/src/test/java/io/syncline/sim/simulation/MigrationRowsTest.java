@@ -11,6 +11,7 @@ import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
@@ -80,13 +81,15 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
   void keepsNewerEditsThatPinnedSiteMergedBeforeTheRows() {
     laptop.getReplica().getSchema().setPin(1);
     publishMigration("REPLACE INTO job VALUES ('a', 'migrated'), ('d', 'seeded')");
-    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id IN ('a', 'd')");
+    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id = 'a'");
+    syncDevice(laptop);
+    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id IN ('b', 'd')");
 
     syncDevice(laptop);
     assertThat(readJobs(laptop)).containsExactly("a=newer", "b=new", "c=new");
 
     laptop.getReplica().getSchema().clearPin();
-    assertJobsEverywhere("a=newer", "b=new", "c=new", "d=newer");
+    assertJobsEverywhere("a=newer", "b=newer", "c=new", "d=newer");
   }
 
   @Test
@@ -158,6 +161,15 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
 
     quorum.forEach(fleet::startSite);
     fleet.getScheduler().runFor(60_000);
+    ControlStore source = getSite(headquarters).getControlStore();
+    source
+        .exportResidualBlocks()
+        .forEachRemaining(getSite(laptop).getControlStore()::importRecords);
+    getSite(laptop).getControlStore().importRecords(source.exportRecords());
+    getSite(laptop).applyMigrations(laptop.getReplica());
+    assertThat(laptop.getReplica().getSchema().getVersion()).isEqualTo(2);
+    assertThat(laptop.getReplica().getSchema().getMigrationFailure().orElseThrow())
+        .contains("waits for row clocks");
 
     assertThat(syncDevice(laptop, depot).pullProblem()).isNull();
     assertThat(readJobs(laptop)).containsExactly("a=migrated", "b=later", "d=seeded");

@@ -222,8 +222,42 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
 
     assertThat(result.pushedEditCount()).isOne();
     assertThat(result.pullProblem()).contains("revoked depot", "pin");
+    assertThat(readJobs(device)).containsExactly("j1=new", "j2=new", "j3=own");
     device.getReplica().getDatabase().runInTransaction(device.getReplica().getSchema()::clearPin);
     assertConverged("j1=new", "j2=new", "j3=own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE job RENAME state TO phase",
+        "ALTER TABLE job RENAME TO task",
+        "UPDATE job SET state = upper(state)"
+      })
+  void pinnedDeviceRemovesForgedWritesAndKeepsOwnOnes(String migration) {
+    device.getReplica().getSchema().setPin(1);
+    revokeStolenDepot();
+    commitSql(device, "UPDATE job SET state = 'own' WHERE id = 'j1'");
+    fleet.getScheduler().runFor(1_000);
+    receiveForgedEdits();
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> migration));
+
+    for (int round = 0; round < 2; round++) {
+      syncDevice(device, headquarters);
+      assertThat(readJobs(device)).containsExactly("j1=own", "j2=new");
+    }
+  }
+
+  @Test
+  void removesForgedWritesAlthoughAnOwnBatchIsDeleted() {
+    revokeStolenDepot();
+    receiveForgedEdits();
+    commitSql(device, "INSERT INTO job VALUES ('j3', 'own')");
+    syncDevice(device, stolen);
+    device.getReplica().getDatabase().execute("DELETE FROM _syncline_sealed");
+
+    assertThat(syncDevice(device, headquarters).pullProblem()).contains("syncline skip");
+    assertThat(readJobs(device)).containsExactly("j1=new", "j2=new", "j3=own");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.syncline.storage.batch;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.util.Text;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
@@ -153,7 +154,7 @@ public final class HeldBatches {
         header.predecessor(),
         header.maxClock(),
         header.schemaVersion(),
-        header.requiredVersion(),
+        getRequiredVersion(header),
         header.editCount(),
         stored.header(),
         stored.bodyId(),
@@ -165,6 +166,12 @@ public final class HeldBatches {
       new AwaitedWrites(database).unblockAllDependents();
     }
     return true;
+  }
+
+  private static int getRequiredVersion(BatchHeader header) {
+    return header.siteId() == Migration.RESIDUAL_SITE_ID
+        ? header.schemaVersion()
+        : header.requiredVersion();
   }
 
   public void recordError(Hash hash, String error) {
@@ -185,6 +192,13 @@ public final class HeldBatches {
         },
         hash);
     unblockSuccessors(siteId, hash);
+  }
+
+  /** Removes an unapplied batch if it is held, and blocks its successors. */
+  void discardBatch(Batch batch) {
+    releaseBatch(batch.header().siteId(), batch.hash());
+    database.execute(
+        "UPDATE _syncline_held SET is_blocked = 1 WHERE predecessor = ?", batch.hash());
   }
 
   public void unblockSuccessors(int siteId, Hash hash) {
@@ -260,6 +274,15 @@ public final class HeldBatches {
         limit);
   }
 
+  /** Returns the batches of the unapplied migration {@code version} that lack collected clocks. */
+  public List<Batch> listResidualBatchesAwaitingHistory(int version) {
+    return database.queryList(
+        SELECT + "WHERE site_id = ? AND schema_version = ? AND " + NEEDS_HISTORY_SQL,
+        bodies::mapBatch,
+        Migration.RESIDUAL_SITE_ID,
+        version);
+  }
+
   /** Returns the number of edits in all batches of {@link #listBatchesAwaitingHistory}. */
   public long countEditsAwaitingHistory(int schemaVersion) {
     return database.queryLong(
@@ -292,6 +315,16 @@ public final class HeldBatches {
   /** Undoes every {@link #recordRestoration}. */
   public void clearRestorations() {
     database.execute("UPDATE _syncline_held SET history_state = 0 WHERE history_state");
+  }
+
+  /** Undoes every {@link #setRequiredVersion}. */
+  public void resetRequiredVersions() {
+    forEachBatch(
+        batch ->
+            database.execute(
+                "UPDATE _syncline_held SET required_version = ?1 WHERE hash = ?2 AND required_version > ?1",
+                getRequiredVersion(batch.header()),
+                batch.hash()));
   }
 
   /** Holds the batch until the site has {@code schemaVersion}. */

@@ -134,6 +134,12 @@ public final class UnverifiedBatches {
             && !new MissingWrites(database, catalog).hasMissingWrite(batch, mergingBatches));
   }
 
+  /** Makes {@code batch} neither applied nor held, so that it merges if it arrives again. */
+  public void forgetReception(Batch batch) {
+    new AppliedBatches(database).forgetBatch(batch);
+    new HeldBatches(database).discardBatch(batch);
+  }
+
   public static boolean isReconstructed(Batch batch) {
     return batch.header().getPredecessorHead().equals(RECONSTRUCTED_HEAD);
   }
@@ -151,7 +157,13 @@ public final class UnverifiedBatches {
 
   private Batch sealEnvelope(Envelope envelope, Sender sender) {
     SealedBatches sealed = new SealedBatches(database);
-    Migration migration = sender.schema().findMigration(sender.schema().getVersion()).orElseThrow();
+    // A pinned site also has batches of the later versions that it knows.
+    int version =
+        Math.max(
+            sender.schema().getVersion(),
+            Math.min(
+                envelope.batch().header().schemaVersion(), sender.schema().getLatestVersion()));
+    Migration migration = sender.schema().findMigration(version).orElseThrow();
     Batch carrier =
         envelope.encode(
             sender.siteId(),

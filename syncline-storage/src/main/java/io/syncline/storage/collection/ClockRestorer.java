@@ -192,7 +192,7 @@ final class ClockRestorer {
   /**
    * Returns false for time zero and for a lower bound, which are all that a restoration replaces.
    */
-  private static boolean isWrite(@Nullable Timestamp time) {
+  static boolean isWrite(@Nullable Timestamp time) {
     return time != null && time.siteId() != 0;
   }
 
@@ -217,7 +217,7 @@ final class ClockRestorer {
     return pendingTime.isAfter(bound) ? bound : Timestamp.ZERO;
   }
 
-  private static Timestamp getSuccessor(Timestamp time) {
+  static Timestamp getSuccessor(Timestamp time) {
     return new Timestamp(time.clock() + 1, 0);
   }
 }

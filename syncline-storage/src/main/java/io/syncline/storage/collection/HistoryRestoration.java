@@ -6,6 +6,9 @@ import io.syncline.core.batch.Section;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.row.KeyVersions;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
@@ -34,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -71,6 +75,9 @@ public final class HistoryRestoration {
 
   /** For each row that lacks a write of the source, the vector that covers that write. */
   private final Map<RowReference, VersionVector> awaitedVectors = new HashMap<>();
+
+  /** The batches whose result, according to the last reply, depends on {@link DroppedClocks}. */
+  private final Set<Hash> undecidableHashes = new TreeSet<>();
 
   private VersionVector sourceVector = new VersionVector();
 
@@ -151,8 +158,16 @@ public final class HistoryRestoration {
   /** Returns whether a held batch waits only for collected clocks. */
   public boolean isNeeded() {
     return !held.isEmpty()
-        && !held.listBatchesAwaitingHistory(schema.getVersion(), 1).isEmpty()
+        && (isNeededByMigration()
+            || !held.listBatchesAwaitingHistory(schema.getVersion(), 1).isEmpty())
         && schema.findDrift().isEmpty();
+  }
+
+  /**
+   * Returns whether the next migration waits for collected clocks. Its batches are restored first.
+   */
+  public boolean isNeededByMigration() {
+    return !listMigrationBatches().isEmpty();
   }
 
   /** Returns the hashes of the batches for which {@link #isNeeded} is true. */
@@ -215,11 +230,15 @@ public final class HistoryRestoration {
     runInTransaction(
         () -> {
           discardStaleSelection();
-          if (selection != null) {
-            (changeToken.equals(store.readChangeToken())
-                    ? clocks
-                    : restoreClocks(records, undecided))
-                .flushBlocks();
+          RowClocks currentClocks =
+              changeToken.equals(store.readChangeToken())
+                  ? clocks
+                  : restoreClocks(records, undecided);
+          if (selection != null && !undecidableHashes.isEmpty()) {
+            undecidableHashes.forEach(hash -> held.setRequiredVersion(hash, current.sourceVersion));
+            clearSelection();
+          } else if (selection != null) {
+            currentClocks.flushBlocks();
             records.keySet().forEach(remainingRows::remove);
             undecided.forEach(
                 (row, writes) ->
@@ -256,7 +275,28 @@ public final class HistoryRestoration {
   }
 
   private List<Batch> listAwaitingBatches() {
-    return held.listBatchesAwaitingHistory(schema.getVersion(), Integer.MAX_VALUE);
+    List<Batch> migrationBatches = listMigrationBatches();
+    return migrationBatches.isEmpty()
+        ? held.listBatchesAwaitingHistory(schema.getVersion(), Integer.MAX_VALUE)
+        : migrationBatches;
+  }
+
+  private List<Batch> listMigrationBatches() {
+    return schema.getMigrationFailure().isEmpty()
+        ? List.of()
+        : held.listResidualBatchesAwaitingHistory(schema.getVersion() + 1);
+  }
+
+  /** Such a batch awaits no missing write, because that write can require its migration. */
+  private static boolean isOfNextMigration(Batch batch, Catalog catalog) {
+    return batch.header().siteId() == Migration.RESIDUAL_SITE_ID
+        && batch.header().schemaVersion() > catalog.getVersion();
+  }
+
+  /** Returns whether both this site and the source can have a clock of {@code key}. */
+  private static boolean isSharedRow(Table sourceTable, RowKey key, Catalog catalog) {
+    return !sourceTable.isDropped()
+        && KeyVersions.findRequiredVersion(sourceTable, key) <= catalog.getVersion();
   }
 
   /**
@@ -301,6 +341,7 @@ public final class HistoryRestoration {
           || excludedHashes.contains(batch.header().predecessor())) {
         excludedHashes.add(batch.hash());
       } else if (!incompleteTableIds.isEmpty()
+          && !isOfNextMigration(batch, schema.getCatalog())
           && writesAnyRow(batch, row -> incompleteTableIds.contains(row.tableId()))) {
         runInTransaction(() -> held.setRequiredVersion(batch.hash(), source.schemaVersion()));
       } else {
@@ -320,12 +361,15 @@ public final class HistoryRestoration {
     return Outcome.INCOMPLETE;
   }
 
-  /** Returns the tables of which {@code sourceVersion} has dropped a column's clocks, or all. */
+  /** Returns the tables of which {@code sourceVersion} has dropped a transform's clocks, or all. */
   private Set<Integer> findIncompleteTables(int sourceVersion) {
     Catalog sourceCatalog = schema.findMigration(sourceVersion).orElseThrow().getCatalog();
     Set<Integer> tableIds = new HashSet<>();
     for (Table table : schema.getCatalog().getLiveTables()) {
-      if (!sourceCatalog.getTable(table.getId()).keepsClocksOf(table)) {
+      Table sourceTable = sourceCatalog.getTable(table.getId());
+      if (!sourceTable.keepsClocksOf(table)
+          && (sourceTable.isDropped()
+              || DroppedClocks.compareTables(table, sourceTable).hasTransform())) {
         tableIds.add(table.getId());
       }
     }
@@ -370,12 +414,20 @@ public final class HistoryRestoration {
         && hasUnreadChunk()) {
       UnreadChunk chunk = unreadChunks.remove();
       for (Section section : chunk.loader.get().decodeSections()) {
-        Table table = catalog.getTable(section.getTableId());
-        if (!table.isDropped()) {
+        Table table = catalog.findTable(section.getTableId());
+        if (table != null && !table.isDropped()) {
+          Table sourceTable =
+              schema
+                  .findMigration(Objects.requireNonNull(selection).sourceVersion)
+                  .orElseThrow()
+                  .getCatalog()
+                  .getTable(table.getId());
           section.forEachRow(
               row -> {
-                addRow(chunk.batch, table, row);
-                writeCount[0]++;
+                if (isSharedRow(sourceTable, row.key(), catalog)) {
+                  addRow(chunk.batch, table, row);
+                  writeCount[0]++;
+                }
               });
         }
       }
@@ -400,6 +452,7 @@ public final class HistoryRestoration {
   private RowClocks restoreClocks(
       Map<RowReference, byte[]> records, Map<RowReference, List<RowWrite>> undecided) {
     undecided.clear();
+    undecidableHashes.clear();
     ClockUpdates updates = new ClockUpdates(database);
     discardStaleSelection();
     if (selection == null) {
@@ -411,6 +464,9 @@ public final class HistoryRestoration {
     ClockRestorer restorer =
         new ClockRestorer(Horizon.readHorizon(database), appliedClocks, heldDeletes.keySet());
     LateBatches batches = selection.batches;
+    Catalog sourceCatalog =
+        schema.findMigration(selection.sourceVersion).orElseThrow().getCatalog();
+    Map<Integer, DroppedClocks> droppedClocksByTableId = new HashMap<>();
     VersionVector appliedVector = new VersionVector(new AppliedBatches(database).getVector());
     Predicate<Timestamp> isMissing = createMissingTest(selection);
     // An applied write inside the horizon would still be in the row's clock.
@@ -427,12 +483,26 @@ public final class HistoryRestoration {
             RowState source = RowClockRecords.decodeClock(table, row.key(), record);
             RowState unsealed = states.findUnsealedEdits(row);
             // A recent INSERT or DELETE supersedes every collected write.
-            if ((source.getMaxClock() == 0 && source.cells().isEmpty())
-                || (unsealed != null
-                    && (unsealed.insertTime() != null || unsealed.deleteTime() != null))) {
+            if (unsealed != null
+                && (unsealed.insertTime() != null || unsealed.deleteTime() != null)) {
               return;
             }
             RowState local = states.readState(table, row.key());
+            DroppedClocks dropped =
+                droppedClocksByTableId.computeIfAbsent(
+                    row.tableId(),
+                    id -> DroppedClocks.compareTables(table, sourceCatalog.getTable(id)));
+            for (RowWrite write : Objects.requireNonNull(remainingRows.get(row))) {
+              long minClock = write.batch.header().minClock();
+              if (minClock <= maxCollectedClock
+                  && !isOfNextMigration(write.batch, catalog)
+                  && dropped.affectsChange(local, source, write.columnIds, minClock)) {
+                undecidableHashes.add(write.batch.hash());
+              }
+            }
+            if (source.getMaxClock() == 0 && source.cells().isEmpty()) {
+              return;
+            }
             boolean isDeletedSinceQuery =
                 queriedRows.getOrDefault(row, false) && !local.isVisible();
             boolean isWriteInTransit =
@@ -445,7 +515,9 @@ public final class HistoryRestoration {
               List<Timestamp> times =
                   write.listHidingWrites(table, local, source, maxCollectedClock);
               times.removeIf(isCollected);
-              if (isWriteInTransit || times.stream().anyMatch(isMissing)) {
+              if (isOfNextMigration(write.batch, catalog)) {
+                hasDecidedWrite = true;
+              } else if (isWriteInTransit || times.stream().anyMatch(isMissing)) {
                 undecided.computeIfAbsent(row, unused -> new ArrayList<>()).add(write);
                 undecidedRecords.put(row, record);
               } else {
@@ -457,7 +529,9 @@ public final class HistoryRestoration {
               return;
             }
             RowState restored =
-                isDeletedSinceQuery ? local : restorer.restoreClock(table, local, source);
+                isDeletedSinceQuery
+                    ? local
+                    : dropped.addLowerBounds(local, restorer.restoreClock(table, local, source));
             if (!restored.equals(local)) {
               updates.putClock(table, restored, !restored.isVisible() || states.isShadowed(row));
             }

@@ -92,7 +92,8 @@ final class MergeTransaction {
       boolean isPredecessorSelected = containsHash(lastSelected, header.predecessor());
       boolean isBlocked = !isPredecessorSelected && !stores.applied.isPredecessorApplied(header);
       boolean isFit = header.requiredVersion() <= catalog.getVersion();
-      boolean isReady = isFit && !isBlocked && !horizon.excludesBatch(batch);
+      boolean isReady =
+          isFit && !isBlocked && (!horizon.excludesBatch(batch) || isRestoredResidual(batch));
       Timestamp awaitedTime = isReady ? dependencies.trySelectBatch(batch) : null;
       if (isReady && awaitedTime == null) {
         applicable.add(batch);
@@ -102,6 +103,11 @@ final class MergeTransaction {
       }
     }
     return applicable;
+  }
+
+  private boolean isRestoredResidual(Batch batch) {
+    return batch.header().siteId() == Migration.RESIDUAL_SITE_ID
+        && stores.held.isHeldWithHistory(batch.hash());
   }
 
   private static boolean containsHash(Deque<Batch> batches, Hash hash) {

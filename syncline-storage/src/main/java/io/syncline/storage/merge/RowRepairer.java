@@ -125,7 +125,7 @@ public final class RowRepairer {
     }
   }
 
-  private void replaceRow(RowVersion compared, RowVersion replacement) {
+  void replaceRow(RowVersion compared, RowVersion replacement) {
     Table table = compared.table();
     RowKey key = compared.key();
     if (!Objects.equals(compared.values(), replacement.values())) {

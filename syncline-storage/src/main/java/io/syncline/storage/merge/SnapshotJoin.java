@@ -1,6 +1,5 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
@@ -282,7 +281,7 @@ final class SnapshotJoin {
 
   private void checkApplied(ChainHead head) {
     if (!stores.applied.isChainApplied(stores.siteId, head)) {
-      throw new SynclineException(
+      throw new DeletedOwnBatchException(
           Text.format(
               "the snapshot lacks this site's batch %s, of which the site has no copy; sync with another"
                   + " depot, or give the batch up with 'syncline skip'",

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,6 +102,21 @@ public final class SnapshotLoader {
     }
   }
 
+  /**
+   * Runs {@link UnverifiedWriteRemover} in one transaction, after {@code sealEdits} has emptied the
+   * outbox.
+   */
+  public MergeResult removeUnverifiedWrites(Path snapshotFile, Runnable sealEdits) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      return retryTransaction(
+          sealEdits,
+          () ->
+              stores.outbox.isEmpty()
+                  ? Optional.of(new UnverifiedWriteRemover(stores, snapshot).removeWrites())
+                  : Optional.empty());
+    }
+  }
+
   public UnsentWork getUnsentWork() {
     return new UnsentWork(stores);
   }
@@ -155,19 +171,23 @@ public final class SnapshotLoader {
     try (Database snapshot = Database.openReadOnly(snapshotFile);
         Database previous = Database.openReadOnly(stores.database.getFile());
         TableCopier copier = new TableCopier(stores.database, snapshotFile)) {
-      for (int attempt = 0; attempt < MAX_SEAL_ATTEMPT_COUNT; attempt++) {
-        preparation.run();
-        Optional<MergeResult> result =
-            stores.connection.callInTransaction(
-                true,
-                () ->
-                    snapshot.callInSnapshot(
-                        () ->
-                            previous.callInSnapshot(
-                                () -> tryLoadContents(snapshot, previous, copier, isReplacement))));
-        if (result.isPresent()) {
-          return result.get();
-        }
+      return retryTransaction(
+          preparation,
+          () ->
+              snapshot.callInSnapshot(
+                  () ->
+                      previous.callInSnapshot(
+                          () -> tryLoadContents(snapshot, previous, copier, isReplacement))));
+    }
+  }
+
+  /** Repeats {@code preparation} and a transaction of {@code work} until the result is present. */
+  private MergeResult retryTransaction(Runnable preparation, Supplier<Optional<MergeResult>> work) {
+    for (int attempt = 0; attempt < MAX_SEAL_ATTEMPT_COUNT; attempt++) {
+      preparation.run();
+      Optional<MergeResult> result = stores.connection.callInTransaction(true, work);
+      if (result.isPresent()) {
+        return result.get();
       }
     }
     throw new SynclineException(

@@ -8,6 +8,7 @@ import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.schema.definition.Diagnostics;
@@ -39,6 +40,7 @@ public final class PendingMigrations {
   private @Nullable Consumer<List<Batch>> residualMerger;
   private long failedSchemaCookie = -1;
   private long retryTimeNanos;
+  private boolean awaitsClocks;
 
   PendingMigrations(ReplicaSchema schema) {
     this.schema = schema;
@@ -61,7 +63,8 @@ public final class PendingMigrations {
     return runner.getOnlineMigrator().exceedsLockLimit(schema.getCatalog(), pending);
   }
 
-  void applyAll() {
+  void applyAll(boolean awaitsClocks) {
+    this.awaitsClocks = awaitsClocks;
     runner.getOnlineMigrator().dropAbandonedCopies();
     boolean isProgressing = isRetryDue();
     while (isProgressing) {
@@ -168,10 +171,20 @@ public final class PendingMigrations {
               group.get(0)));
       return false;
     }
+    if (awaitsClocks
+        && state.findFailure().isPresent()
+        && !new HeldBatches(database)
+            .listResidualBatchesAwaitingHistory(group.get(0).getVersion())
+            .isEmpty()) {
+      return false;
+    }
     Runnable transaction = () -> runner.runInTransaction(() -> runIfNext(group, blamedObjects));
     long startNanos = clock.getMonotonicNanos();
     try {
       new ResidualBlocks(database).checkBlocks(group.get(0));
+      if (!prepareClocks(group.get(0))) {
+        return false;
+      }
       runner
           .getOnlineMigrator()
           .runMigration(
@@ -198,6 +211,29 @@ public final class PendingMigrations {
     }
   }
 
+  /** Returns false, and records why, if {@code migration} must await collected row clocks. */
+  private boolean prepareClocks(Migration migration) {
+    ResidualClocks clocks = new ResidualClocks(database);
+    if (!clocks.hasClocks(migration)) {
+      database.runWithoutFsync(
+          () -> database.runInTransaction(() -> clocks.holdLateBatches(migration)));
+    }
+    if (!isAwaitingClocks(migration)) {
+      return true;
+    }
+    storeFailure(
+        Text.format(
+            "migration %s waits for row clocks that this site has collected; sync while headquarters is reachable",
+            migration));
+    return false;
+  }
+
+  private boolean isAwaitingClocks(Migration migration) {
+    return awaitsClocks
+        && migration.getVersion() > schema.getVersion()
+        && !new ResidualClocks(database).hasClocks(migration);
+  }
+
   /** Returns whether the pin would keep residual edits of {@code migration} in the quarantine. */
   private boolean needsClocksBeyondPin(Migration migration) {
     if (getTargetVersion() == schema.getLatestVersion()) {
@@ -219,7 +255,8 @@ public final class PendingMigrations {
   private void runIfNext(List<Migration> group, Set<SchemaObject> blamedObjects) {
     int firstVersion = group.get(0).getVersion();
     if (firstVersion == schema.getVersion() + 1
-        && firstVersion + group.size() - 1 <= getTargetVersion()) {
+        && firstVersion + group.size() - 1 <= getTargetVersion()
+        && !isAwaitingClocks(group.get(0))) {
       new DropArchive(schema).writeArchive(group.get(0));
       runSiteMigrations(group, blamedObjects);
     }

@@ -102,12 +102,20 @@ public final class ReplicaSchema implements SchemaHistory {
    * again.
    */
   public int applyPendingMigrations() {
+    return applyPendingMigrations(/* awaitsClocks= */ false);
+  }
+
+  /**
+   * With {@code awaitsClocks}, stops before a migration whose rows need collected row clocks until
+   * those are restored. Otherwise such rows stay in the quarantine after their migration.
+   */
+  public int applyPendingMigrations(boolean awaitsClocks) {
     int startVersion = getVersion();
     if (isCaptureIncomplete()) {
       database.runInTransaction(this::restoreCaptureObjects);
     }
 
-    pendingMigrations.applyAll();
+    pendingMigrations.applyAll(awaitsClocks);
     if (getVersion() > startVersion && startVersion > 0) {
       findBrokenLocalObjects()
           .forEach(obstacle -> LOGGER.warn("after the migration, {}", obstacle));

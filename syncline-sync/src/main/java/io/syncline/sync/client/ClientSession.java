@@ -127,7 +127,9 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     if (agreement.welcome().hasSnapshotVersion()) {
       pullState = PullState.MERGING;
       link.continueWith(
-          pushEnd.thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector())),
+          pushEnd
+              .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector()))
+              .thenCompose(unused -> historyFetcher.applyLateMigrations()),
           unused -> loadSnapshot());
       finishRoundIfDone();
     } else {

@@ -8,8 +8,10 @@ import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.merge.DeletedOwnBatchException;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.control.SnapshotExchange;
 import io.syncline.sync.files.DurableFiles;
@@ -46,6 +48,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaRebuild {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRebuild.class);
+
+  /** Each attempt downloads a snapshot. The pull between two can supply what the first lacked. */
+  private static final int MAX_REMOVAL_ATTEMPT_COUNT = 3;
 
   private final NodeServices services;
   private Set<Integer> contactedDepotIds = Set.of();
@@ -103,16 +108,87 @@ final class ReplicaRebuild {
   CompletableFuture<Void> rebuildReplica(
       OutboundHandshake.Agreement agreement, TransferProgress progress, SyncListener listener) {
     agreement.link().setListener(new DiscardingListener());
+    return services
+        .getClockRecorder()
+        .recordAcceptance(agreement)
+        .thenCompose(unused -> services.getReplica().submit(this::isRemovalDue))
+        .thenCompose(
+            isDue ->
+                isDue
+                    ? removeWritesWithoutRebuild(agreement, progress, listener)
+                    : CompletableFuture.completedFuture(true))
+        .thenCompose(unused -> replaceReplica(agreement, progress, listener))
+        .handle((unused, failure) -> recordOutcome(failure, agreement.link().getPeer().siteId()))
+        .thenAccept(unused -> {});
+  }
+
+  private boolean isRemovalDue(Replica replica) {
+    services.getSite().applyMigrations(replica);
+    replica.applyAwaitingMigrations();
+    return replica.getSchema().getVersion() < replica.getSchema().getLatestVersion()
+        && new Metadata(replica.getDatabase()).getLong(getRemovalCounterName())
+            < MAX_REMOVAL_ATTEMPT_COUNT;
+  }
+
+  private String getRemovalCounterName() {
+    return "removal_attempt_count:" + services.getControl().getView().countDistrustedDepots();
+  }
+
+  /** For a site that stays below the schema version of snapshots. Its rebuild remains due. */
+  private CompletableFuture<Boolean> removeWritesWithoutRebuild(
+      OutboundHandshake.Agreement agreement, TransferProgress progress, SyncListener listener) {
+    Path file = services.getSite().getSnapshotDownloadFile();
+    return SnapshotExchange.of(agreement.link().getConnection())
+        .startDownload(file, progress, ManifestRequest.newBuilder().setIsFresh(true).build())
+        .thenCompose(
+            unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
+        .thenCompose(
+            unused ->
+                services
+                    .getReplica()
+                    .submit(
+                        replica -> {
+                          try {
+                            String counterName = getRemovalCounterName();
+                            Metadata metadata = new Metadata(replica.getDatabase());
+                            metadata.addToCounter(counterName, 1);
+                            reportRemovedEdits(replica, file, agreement);
+                            MergeResult result = removeUnverifiedWrites(replica, file, agreement);
+                            metadata.setValue(counterName, MAX_REMOVAL_ATTEMPT_COUNT);
+                            return result;
+                          } finally {
+                            SnapshotCatchUp.deleteSnapshot(file);
+                          }
+                        }))
+        .thenApply(
+            result -> {
+              listener.onMerge(result, services.getApplier().getApplied());
+              return true;
+            });
+  }
+
+  private static MergeResult removeUnverifiedWrites(
+      Replica replica, Path file, OutboundHandshake.Agreement agreement) {
+    return replica
+        .getChangeReporter()
+        .callAndReport(
+            () ->
+                replica
+                    .getSnapshotLoader()
+                    .removeUnverifiedWrites(
+                        file, () -> replica.sealEdits(agreement.clockSteps()::checkNoStep)));
+  }
+
+  private CompletableFuture<Void> replaceReplica(
+      OutboundHandshake.Agreement agreement, TransferProgress progress, SyncListener listener) {
     Connection connection = agreement.link().getConnection();
     Path file = services.getSite().getSnapshotDownloadFile();
     FleetView view = services.getControl().getView();
     Set<Integer> distrustedIds =
         contactedDepotIds.stream().filter(view::isDistrusted).collect(Collectors.toSet());
     return services
-        .getClockRecorder()
-        .recordAcceptance(agreement)
-        .thenCompose(
-            unused -> services.getReplica().execute(replica -> prepareReplica(replica, agreement)))
+        .getReplica()
+        .execute(replica -> prepareReplica(replica, agreement))
         .thenCompose(unused -> services.getControl().downloadSnapshot(connection, file, progress))
         .thenCompose(
             unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
@@ -128,7 +204,6 @@ final class ReplicaRebuild {
                     .whenComplete((result, failure) -> finishBackup(backupFile, failure == null)))
         .thenAccept(result -> listener.onMerge(result, services.getApplier().getApplied()))
         .thenCompose(unused -> services.getControl().removeContactedDepotIds(distrustedIds))
-        .handle((unused, failure) -> recordOutcome(failure, connection.getPeer().siteId()))
         .thenAccept(unused -> {});
   }
 
@@ -191,6 +266,7 @@ final class ReplicaRebuild {
       throw new SynclineException("the depot's clock is implausible; sync with another depot");
     }
     services.getSite().applyMigrations(replica);
+    replica.applyAwaitingMigrations();
     int version = replica.getSchema().getVersion();
     if (version < replica.getSchema().getLatestVersion()) {
       throw new SynclineException(
@@ -273,6 +349,13 @@ final class ReplicaRebuild {
     try {
 
       return replica.rebuildFromSnapshot(file, agreement.clockSteps()::checkNoStep);
+    } catch (DeletedOwnBatchException e) {
+      try {
+        removeUnverifiedWrites(replica, file, agreement);
+      } catch (SynclineException removalFailure) {
+        e.addSuppressed(removalFailure);
+      }
+      throw e;
     } finally {
       SnapshotCatchUp.deleteSnapshot(file);
     }

@@ -233,7 +233,7 @@ public final class ControlService implements AutoCloseable {
     return submitTask(
         () -> {
           RecordStates.recordExchange(this, peer, peerState);
-          mayLackRevocations = RecordStates.mayLackRevocations(store);
+          mayLackRevocations = RecordStates.refreshRevocationState(store);
           return true;
         });
   }
@@ -332,7 +332,7 @@ public final class ControlService implements AutoCloseable {
   private FleetView refreshServingStore(boolean isVerificationDue) {
     FleetView latest = isVerificationDue ? store.verifyFile() : store.refreshView();
     Incarnation.recordServing(store, environment.getRandom());
-    mayLackRevocations = RecordStates.mayLackRevocations(store);
+    mayLackRevocations = RecordStates.refreshRevocationState(store);
     return latest;
   }
 

@@ -3,6 +3,7 @@ package io.syncline.sync.control;
 import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
+import java.util.BitSet;
 
 /**
  * Tracks whether a depot may have lost records, so that it does not confirm the chain of a
@@ -12,6 +13,8 @@ import io.syncline.sync.security.SiteIdentity;
 final class RecordStates {
   private static final String STATE_NAME = "record_state";
   private static final String REVOCATION_STATE_NAME = "may_lack_revocations";
+
+  private static final String ANSWERS_STATE_NAME = "revocation_source_ids";
 
   private RecordStates() {}
 
@@ -28,13 +31,32 @@ final class RecordStates {
   static void writeOwnState(ControlStore store, RecordState state) {
     if (store.getIdentity().role() == Role.DEPOT) {
       store.writeLocalState(STATE_NAME, new byte[] {(byte) state.getNumber()});
-      writeRevocationState(store, state != RecordState.CURRENT);
+    } else if (store.getIdentity().role() == Role.HEADQUARTERS) {
+      store.writeLocalState(ANSWERS_STATE_NAME, new byte[0]);
     }
+    writeRevocationState(
+        store, store.getIdentity().role().isDepot() && state != RecordState.CURRENT);
   }
 
   static boolean mayLackRevocations(ControlStore store) {
     byte[] stored = store.readLocalState(REVOCATION_STATE_NAME);
     return stored.length > 0 && stored[0] != 0;
+  }
+
+  /**
+   * Returns {@link #mayLackRevocations}. Headquarters first clears that state if it has the records
+   * of every unrevoked depot that has announced an address.
+   */
+  static boolean refreshRevocationState(ControlStore store) {
+    if (store.getIdentity().role() == Role.HEADQUARTERS && mayLackRevocations(store)) {
+      BitSet answeringIds = new SiteIdSet(store, ANSWERS_STATE_NAME).readIds();
+      if (store.getView().getDepots().stream()
+          .filter(depot -> depot.identity().role() == Role.DEPOT && depot.address() != null)
+          .allMatch(depot -> answeringIds.get(depot.identity().siteId()))) {
+        writeRevocationState(store, false);
+      }
+    }
+    return mayLackRevocations(store);
   }
 
   static void writeRevocationState(ControlStore store, boolean mayLackRevocations) {
@@ -50,6 +72,12 @@ final class RecordStates {
     if (store.getIdentity().role() == Role.HEADQUARTERS) {
       if (peer.role() != Role.HEADQUARTERS) {
         service.createGuard().recordAnswer(peer.siteId(), peerState);
+      }
+      if (peer.role() == Role.DEPOT && mayLackRevocations(store)) {
+        new SiteIdSet(store, ANSWERS_STATE_NAME).addId(peer.siteId());
+        if (peerState == RecordState.CURRENT) {
+          writeRevocationState(store, false);
+        }
       }
     } else if (peerState == RecordState.CURRENT && readOwnState(service) != RecordState.CURRENT) {
       writeOwnState(store, RecordState.CURRENT);

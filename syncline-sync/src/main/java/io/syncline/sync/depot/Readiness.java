@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.wire.ClockReading;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.wire.ClockComparison;
 import io.syncline.sync.wire.ClockStepDetector;
 import java.util.ArrayList;
@@ -66,7 +67,9 @@ final class Readiness {
           ClockComparison.describeOffset(majority.offsetMillis()));
     }
     if (services.getControl().mayLackRevocations()) {
-      return "the depot may lack revocations, and serves once it has reached headquarters or a depot that was not restored";
+      return services.getSite().getIdentity().role() == Role.HEADQUARTERS
+          ? "headquarters may lack revocations, and serves once it has reached a depot that was not restored, or every depot; revoke the depots that are lost"
+          : "the depot may lack revocations, and serves once it has reached headquarters or a depot that was not restored";
     }
     return isCatchingUp() ? "the depot is catching up with its peers" : null;
   }

@@ -53,6 +53,7 @@ public final class HistoryFetcher {
   private Optional<String> problem = Optional.empty();
   private int skippedHeartbeatCount;
   private boolean isClosed;
+  private boolean isMigrationOnly;
 
   /** Asks {@code preferredAddress} first, then headquarters, then other depots. */
   public HistoryFetcher(NodeServices services, @Nullable Address preferredAddress) {
@@ -84,6 +85,12 @@ public final class HistoryFetcher {
       run = listAwaitingHashes().thenCompose(this::startRun).thenApply(this::finishRun);
     }
     return run;
+  }
+
+  /** Like {@link #applyLateBatches}, but restores only the clocks that pending migrations await. */
+  public CompletableFuture<Optional<String>> applyLateMigrations() {
+    isMigrationOnly = true;
+    return applyLateBatches().whenComplete((result, failure) -> isMigrationOnly = false);
   }
 
   /** Returns the result of the last {@link #applyLateBatches} that has completed. */
@@ -127,7 +134,16 @@ public final class HistoryFetcher {
   }
 
   private CompletableFuture<Set<Hash>> listAwaitingHashes() {
-    return services.getReplica().submit(replica -> createRestoration(replica).listAwaitingHashes());
+    boolean includesAll = !isMigrationOnly;
+    return services
+        .getReplica()
+        .submit(
+            replica -> {
+              HistoryRestoration restoration = createRestoration(replica);
+              return includesAll || restoration.isNeededByMigration()
+                  ? restoration.listAwaitingHashes()
+                  : Set.of();
+            });
   }
 
   private boolean containsInitialBatch(Set<Hash> hashes) {
@@ -191,7 +207,8 @@ public final class HistoryFetcher {
   /** On a live connection, the next heartbeat takes the batches that have arrived meanwhile. */
   private CompletableFuture<Boolean> restoreRemainingBatches(
       ComparisonConnection source, Set<Hash> hashes) {
-    return containsInitialBatch(hashes) || (pullRestarter != null && !hashes.isEmpty())
+    return containsInitialBatch(hashes)
+            || ((isMigrationOnly || pullRestarter != null) && !hashes.isEmpty())
         ? restoreBatches(source)
         : CompletableFuture.completedFuture(true);
   }

@@ -315,6 +315,7 @@ public final class SnapshotCatchUp {
             replica -> {
               try {
                 services.getSite().applyMigrations(replica);
+                replica.applyAwaitingMigrations();
                 Optional<MergeResult> result = loader.apply(replica);
                 replica.makeDurable();
                 return result;

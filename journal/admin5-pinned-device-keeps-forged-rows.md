@@ -1,0 +1,12 @@
+# A device that could not rebuild kept a revoked depot's rows
+
+- **Found by** the project's review of revocation.
+- **Symptom.** A device that was pinned below the fleet's version, or had deleted an own batch that the snapshot lacked, went on
+  showing rows that only a revoked depot had.
+- **Cause.** The only way to remove them replaced the whole replica with a snapshot of the same version.
+- **Fix.** Partial. Such a device reports the unconfirmed edits as a rebuild does, and `UnverifiedWriteRemover` undoes them with
+  the snapshot's values, by column id. It undoes none if a previous value is dropped or hidden by an unapplied edit: the simulator
+  showed that taking that edit's value applies it partly. The rebuild stays due and reported, also because a forged value can lack
+  a timestamp.
+- **Cost.** Up to three more snapshot downloads for each revocation.
+- **Tests.** `RevokedDepotTest`, `repro/limits/pinned_device_keeps_revoked_rows.py`.

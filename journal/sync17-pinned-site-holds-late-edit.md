@@ -1,0 +1,12 @@
+# A pinned site held a late edit of its own version
+
+- **Found by** the project's simulator.
+- **Symptom.** Once a later version had dropped any column of a table, a pinned site that had collected held every late edit of
+  that table until `unpin`.
+- **Cause.** Depots keep no timestamps of dropped columns, and the site gave up on the whole table.
+- **Fix.** `DroppedClocks` decides for each row whether the edit depends on such a timestamp; all other edits apply. The upgrade
+  releases the batches that 0.2.0 held. An edit still waits, listed and with `is_pin_holding_data`, if the timestamp that decides
+  it exists on no site: it was dropped, or replaced by a write that the pin holds. Applying it would be a guess. Edits of a
+  dropped table, or of one that has lost a transformed column, all wait.
+- **Cost.** One query of row clocks before a batch is found undecidable.
+- **Tests.** `HistoryRestorationTest`, `repro/history/k38_pinned_site_holds_late_batch.py`.
