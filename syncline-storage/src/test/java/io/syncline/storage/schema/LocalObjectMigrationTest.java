@@ -218,6 +218,43 @@ class LocalObjectMigrationTest {
     assertPlainRows("SELECT * FROM local_leaf");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE local_copy SET code = upper(code);",
+        "DELETE FROM local_copy WHERE code < 'x';",
+        "INSERT INTO local_other SELECT * FROM local_copy;"
+      })
+  void runsLocalStatementAfterTriggerOfEarlierWrite(String localSql) {
+    fleet.migrate(
+        """
+        CREATE TABLE flag(id INTEGER PRIMARY KEY); CREATE TABLE local_copy(code); CREATE TABLE local_other(code);
+        CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN INSERT INTO local_copy VALUES (new.code); END""");
+    String sql = "INSERT INTO job VALUES ('a', '');" + localSql;
+    assertThatThrownBy(() -> fleet.migrate(sql + "INSERT INTO job VALUES ('b', '')"))
+        .hasMessageContaining("split the file");
+    fleet.migrate(sql + "INSERT INTO flag VALUES (1)");
+    assertPlainRows("SELECT * FROM local_copy UNION ALL SELECT * FROM local_other");
+  }
+
+  @Test
+  void cascadesReplaceAndDropWithoutParentDeleteTrigger() {
+    fleet.migrate(
+        """
+        CREATE TABLE local_list(id INTEGER PRIMARY KEY); CREATE TABLE local_log(id);
+        CREATE TABLE local_item(id REFERENCES local_list ON DELETE CASCADE);
+        CREATE TRIGGER local_list_delete AFTER DELETE ON local_list BEGIN INSERT INTO local_log VALUES (old.id); END;
+        CREATE TRIGGER local_item_delete AFTER DELETE ON local_item BEGIN INSERT INTO local_log VALUES (-old.id); END;
+        INSERT INTO local_list VALUES (1), (2), (3); INSERT INTO local_item SELECT id FROM local_list""");
+    fleet.migrate(
+        "PRAGMA foreign_keys = ON; REPLACE INTO local_list VALUES (3); DELETE FROM local_list WHERE id = 2; DROP TABLE local_list");
+    for (Replica site : fleet.replicas) {
+      assertThat(TestSite.queryRows(site.getDatabase(), "SELECT id FROM local_log"))
+          .startsWith("-3");
+    }
+    assertPlainRows("SELECT id FROM local_log ORDER BY id");
+  }
+
   @Test
   void fillsLocalTableBetweenDataStatements() {
     String sql =

@@ -11,6 +11,7 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.StorageException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -52,28 +53,40 @@ public final class DeclaredSchema {
     }
   }
 
-  /** Recreates the plain indexes that stand for the UNIQUE constraints of {@code tables}. */
-  public static void restoreUniqueIndexes(Database database, List<Table> tables) {
+  /**
+   * Recreates the plain indexes that stand for the UNIQUE constraints of {@code tables}, and
+   * returns the names of those that stay plain.
+   */
+  public static List<String> restoreUniqueIndexes(Database database, List<Table> tables) {
+    List<String> violatedNames = new ArrayList<>();
     for (Table table : tables) {
       for (UniqueConstraint constraint : table.getUniqueConstraints()) {
         SchemaObject index =
             SchemaObject.find(database, "index", constraint.indexName()).orElseThrow();
         index.drop(database);
-        createUniqueIndexIfPossible(
-            database, SqlStatement.parse(IndexMasks.removeMasks(index.sql())));
+        if (!createUniqueIndexIfPossible(
+            database, SqlStatement.parse(IndexMasks.removeMasks(index.sql())))) {
+          violatedNames.add(index.name());
+        }
       }
     }
+    return violatedNames;
   }
 
-  /** Creates {@code index} as a unique one, or as a plain one if merges have left duplicates. */
-  public static void createUniqueIndexIfPossible(Database database, SqlStatement index) {
+  /**
+   * Creates {@code index} as a unique one, or as a plain one if merges have left duplicates.
+   * Returns whether it is unique.
+   */
+  public static boolean createUniqueIndexIfPossible(Database database, SqlStatement index) {
     try {
       database.executeScript(UniqueIndexes.formatIndex(index, true));
+      return true;
     } catch (StorageException e) {
       if (!e.isStatementError()) {
         throw e;
       }
       database.executeScript(UniqueIndexes.formatIndex(index, false));
+      return false;
     }
   }
 }

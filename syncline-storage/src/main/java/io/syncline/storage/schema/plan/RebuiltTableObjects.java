@@ -120,12 +120,15 @@ final class RebuiltTableObjects {
     return keptKeys.contains(object.getKey());
   }
 
-  /** Returns whether a kept trigger on {@code table} writes {@code localTableName}. */
-  boolean hasKeptTrigger(@Nullable Table table, String localTableName) {
+  /** Returns the kept triggers on {@code table} that write {@code localTableName}. */
+  List<SchemaObject> listKeptTriggers(@Nullable Table table, String localTableName) {
     return objectsByName.values().stream()
         .filter(object -> table != null && isKept(object) && object.belongsTo(table.getName()))
-        .flatMap(trigger -> trigger.parseSql().findWrittenTables().stream())
-        .anyMatch(name -> isSameName(name, localTableName));
+        .filter(
+            trigger ->
+                trigger.parseSql().findWrittenTables().stream()
+                    .anyMatch(name -> isSameName(name, localTableName)))
+        .toList();
   }
 
   List<String> listKeptNames() {

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -55,6 +56,10 @@ final class ResidualMergeOrder {
     APPEND,
     /** Overwrites what the table had of the rows that it reads. */
     RECOMPUTE,
+    /** Updates or deletes the earlier rows, or reads them for the same table. */
+    MODIFY,
+    /** Reads the earlier rows for another table. */
+    READ,
     CLEAR
   }
 
@@ -78,6 +83,10 @@ final class ResidualMergeOrder {
       Set<String> assignedColumns,
       boolean isCopy,
       Map<LocalTable, Set<TriggerVersion>> triggers) {
+    boolean firesAny(Set<TriggerVersion> versions) {
+      return versions.stream().anyMatch(version -> version.isFiredBy(event, assignedColumns));
+    }
+
     Set<TriggerVersion> getTriggers(LocalTable table) {
       return triggers.getOrDefault(table, Set.of());
     }
@@ -85,7 +94,10 @@ final class ResidualMergeOrder {
 
   /** The {@code writes} of one replicated table, as they affect {@code localTable}. */
   private record Dependency(
-      LocalTable localTable, List<Write> writes, Set<TriggerVersion> finalTriggers) {}
+      LocalTable localTable,
+      List<Write> writes,
+      Set<TriggerVersion> finalTriggers,
+      List<SchemaObject> keptTriggers) {}
 
   ResidualMergeOrder(
       DraftObjects draft, TransformTriggers triggers, RebuiltTableObjects rebuiltObjects) {
@@ -208,7 +220,23 @@ final class ResidualMergeOrder {
     }
     if (kind == FillKind.CLEAR || !readColumns.isEmpty()) {
       localTable.fills.add(new Fill(entryIndex, kind, readColumns));
+    } else if (statement.containsSequence("SET") || readsTable(statement, localTable.name)) {
+      localTable.fills.add(new Fill(entryIndex, FillKind.MODIFY, Map.of()));
     }
+    for (SchemaObject object : draft.getObjects()) {
+      if (object.isTable()
+          && draft.isLocal(object)
+          && !isSameName(object.name(), localTable.name)
+          && sources.stream().anyMatch(source -> readsTable(source, object.name()))) {
+        getLocalTable(object.name()).fills.add(new Fill(entryIndex, FillKind.READ, Map.of()));
+      }
+    }
+  }
+
+  private static boolean readsTable(SqlStatement statement, String tableName) {
+    return statement.getTokens().stream()
+        .dropWhile(token -> !token.matches("FROM"))
+        .anyMatch(token -> token.isIdentifier() && isSameName(token.getName(), tableName));
   }
 
   /**
@@ -265,16 +293,16 @@ final class ResidualMergeOrder {
       Map<LocalTable, Set<TriggerVersion>> finalTriggers =
           groupTriggers(successor.lineage().getName());
       localTables.stream()
-          .filter(
-              table ->
-                  !tableWrites.isEmpty()
-                      && !rebuiltObjects.hasKeptTrigger(successor.previous(), table.name))
+          .filter(table -> !tableWrites.isEmpty())
           .filter(table -> isContinued || !hasExternalContent(table, successor.lineage()))
           .forEach(
               table ->
                   dependencies.add(
                       new Dependency(
-                          table, tableWrites, finalTriggers.getOrDefault(table, Set.of()))));
+                          table,
+                          tableWrites,
+                          finalTriggers.getOrDefault(table, Set.of()),
+                          rebuiltObjects.listKeptTriggers(successor.previous(), table.name))));
     }
     return dependencies;
   }
@@ -320,32 +348,56 @@ final class ResidualMergeOrder {
         .filter(
             candidate ->
                 dependency.writes().stream()
-                    .allMatch(
-                        write ->
-                            countEffects(table, write, write.entryCount(), write.getTriggers(table))
-                                == countEffects(table, write, mergeIndex, candidate)))
+                    .allMatch(write -> hasSameEffects(dependency, write, mergeIndex, candidate)))
         .findFirst();
   }
 
   /**
-   * Returns how often {@code table} finally includes {@code write}, if that follows {@code
-   * entryCount} entries.
+   * A kept trigger always fires on sites. The file relies on it unless a later fill reads the
+   * write.
    */
-  private static int countEffects(
-      LocalTable table, Write write, int entryCount, Set<TriggerVersion> versions) {
-    int count =
-        versions.stream()
-                .anyMatch(version -> version.isFiredBy(write.event(), write.assignedColumns()))
-            ? 1
-            : 0;
+  private static boolean hasSameEffects(
+      Dependency dependency, Write write, int mergeIndex, Set<TriggerVersion> mergeTriggers) {
+    LocalTable table = dependency.localTable();
+    boolean firesKeptTrigger =
+        dependency.keptTriggers().stream()
+            .anyMatch(trigger -> trigger.hasTriggerEvent(write.event().toUpperCase(Locale.ROOT)));
+    boolean isReadLater =
+        table.fills.stream()
+            .anyMatch(fill -> fill.entryIndex() >= write.entryCount() && fill.readsWrite(write));
+    return countEffects(
+            table,
+            write,
+            write.entryCount(),
+            (firesKeptTrigger && !isReadLater) || write.firesAny(write.getTriggers(table)))
+        .equals(
+            countEffects(
+                table, write, mergeIndex, firesKeptTrigger || write.firesAny(mergeTriggers)));
+  }
+
+  /**
+   * Returns how often {@code table} includes {@code write}, if that follows {@code entryCount}
+   * entries: for each statement whose result depends on the table's rows, and finally.
+   */
+  private static List<Integer> countEffects(
+      LocalTable table, Write write, int entryCount, boolean firesTrigger) {
+    int count = firesTrigger ? 1 : 0;
+    List<Integer> counts = new ArrayList<>();
+    List<Integer> modifiedCounts = new ArrayList<>();
     for (Fill fill : table.fills) {
-      if (fill.entryIndex() >= entryCount && fill.kind() == FillKind.CLEAR) {
-        count = 0;
-      } else if (fill.entryIndex() >= entryCount && fill.readsWrite(write)) {
+      boolean followsWrite = fill.entryIndex() >= entryCount;
+      if (fill.kind() == FillKind.READ || fill.kind() == FillKind.MODIFY) {
+        (fill.kind() == FillKind.READ ? counts : modifiedCounts).add(followsWrite ? count : 0);
+      } else if (fill.kind() == FillKind.CLEAR) {
+        modifiedCounts.clear();
+        count = followsWrite ? 0 : count;
+      } else if (followsWrite && fill.readsWrite(write)) {
         count = fill.kind() == FillKind.APPEND ? count + 1 : 1;
       }
     }
-    return count;
+    counts.addAll(modifiedCounts);
+    counts.add(count);
+    return counts;
   }
 
   /** Returns the present triggers on {@code tableName} by the tables that they write. */

@@ -33,12 +33,20 @@ final class PlainScriptRun {
   private final Database database;
   private final KeyRunAllocator keyAllocator;
   private final ConflictClauses conflictClauses;
+  private final ViolatedIndexes violatedIndexes;
 
   private PlainScriptRun(Database database, Catalog catalog, DeletedKeys deletedKeys) {
     this.database = database;
     KeyMarkerTriggers triggers = new KeyMarkerTriggers(database);
     keyAllocator = new KeyRunAllocator(database, deletedKeys, triggers);
     conflictClauses = new ConflictClauses(database, catalog, triggers::editSchema);
+    violatedIndexes =
+        new ViolatedIndexes(
+            database,
+            edit -> {
+              conflictClauses.restoreIndexes();
+              triggers.editSchema(edit);
+            });
   }
 
   /**
@@ -78,10 +86,11 @@ final class PlainScriptRun {
     Set<Integer> usedTableIds = new HashSet<>(script.usedColumnIds().keySet());
     script.writtenTables().forEach(table -> usedTableIds.add(table.getId()));
     DeclaredSchema.restoreUniqueIndexes(
-        database,
-        catalog.getLiveTables().stream()
-            .filter(table -> usedTableIds.contains(table.getId()))
-            .toList());
+            database,
+            catalog.getLiveTables().stream()
+                .filter(table -> usedTableIds.contains(table.getId()))
+                .toList())
+        .forEach(violatedIndexes::addIndex);
   }
 
   /** Keeps a counter in the range of assigned keys, which {@link KeyRunAllocator} continues. */
@@ -117,10 +126,13 @@ final class PlainScriptRun {
 
   private void runStatement(ScriptSession session, MigrationScript.Entry entry) {
     keyAllocator.prepareStatement(entry);
+    violatedIndexes.prepareStatement(entry.parsed());
     conflictClauses.prepareStatement(entry.parsed());
     if (entry.getKind() == StatementKind.CREATE_INDEX
         && entry.parsed().containsSequence("CREATE", "UNIQUE")) {
-      DeclaredSchema.createUniqueIndexIfPossible(database, entry.parsed());
+      if (!DeclaredSchema.createUniqueIndexIfPossible(database, entry.parsed())) {
+        violatedIndexes.addIndex(entry.parsed().getObjectName());
+      }
     } else {
       session.executeStatement(entry);
     }

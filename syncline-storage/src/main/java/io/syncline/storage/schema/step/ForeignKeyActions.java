@@ -75,12 +75,31 @@ public final class ForeignKeyActions {
         });
     // Cycles and REPLACE need recursion, which must not apply to the application's triggers.
     long wasRecursive = database.queryLong("PRAGMA recursive_triggers");
+    List<SchemaObject> triggers =
+        SchemaObject.readApplicationObjects(database).stream()
+            .filter(
+                object -> object.isTrigger() && tableNames.contains(foldCase(object.tableName())))
+            .toList();
+    SqlStatement statement = SqlStatement.parse(sql);
+    // Without recursion, REPLACE fires no DELETE trigger.
+    List<SchemaObject> deleteTriggers =
+        triggers.stream()
+            .filter(
+                trigger ->
+                    !statement.containsSequence("DELETE")
+                        && trigger.hasTriggerEvent("DELETE")
+                        && trigger.belongsTo(tableNames.get(0)))
+            .toList();
     boolean canRecurse =
         !references.isEmpty()
-            && SchemaObject.readApplicationObjects(database).stream()
-                .noneMatch(
-                    object ->
-                        object.isTrigger() && tableNames.contains(foldCase(object.tableName())));
+            && triggers.stream()
+                .flatMap(trigger -> trigger.parseSql().findWrittenTables().stream())
+                .noneMatch(name -> hasTrigger(triggers, name))
+            && references.keySet().stream()
+                .noneMatch(reference -> hasTrigger(deleteTriggers, reference.childName()));
+    List<SchemaObject> suspendedTriggers =
+        canRecurse && wasRecursive == 0 ? deleteTriggers : List.of();
+    suspendedTriggers.forEach(trigger -> trigger.drop(database));
     database.executeScript("PRAGMA recursive_triggers = " + (canRecurse ? 1 : wasRecursive));
     try {
       database.executeScript(sql);
@@ -88,6 +107,11 @@ public final class ForeignKeyActions {
       database.executeScript("PRAGMA recursive_triggers = " + wasRecursive);
     }
     triggerNames.forEach(name -> database.executeScript("DROP TRIGGER temp." + name));
+    suspendedTriggers.forEach(trigger -> database.executeScript(trigger.sql()));
+  }
+
+  private static boolean hasTrigger(List<SchemaObject> triggers, String tableName) {
+    return triggers.stream().anyMatch(trigger -> trigger.belongsTo(tableName));
   }
 
   /** Appends the tables that actions and triggers write to the case-folded {@code tableNames}. */
