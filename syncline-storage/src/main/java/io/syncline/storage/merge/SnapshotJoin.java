@@ -123,6 +123,7 @@ final class SnapshotJoin {
    * @param copiedTables those of {@code snapshotTables} that hold the snapshot's rows and clocks
    */
   void joinTables(List<Table> snapshotTables, List<Table> copiedTables) {
+    stores.missed.checkSnapshot(snapshot, snapshotTables, stores.schema);
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       writer.enableSnapshotMode();
       Set<Integer> missingSiteIds = stores.applied.findSitesMissingFrom(snapshot);
@@ -155,6 +156,7 @@ final class SnapshotJoin {
         .listMissing(new VersionVector(stores.applied.getVector()))
         .forEach(removalCheck);
 
+    stores.missed.checkSnapshot(snapshot, catalog.getLiveTables(), stores.schema);
     ReplicaPosition.recordReplacement(stores.database);
     stores.applied.clear();
     stores.held.forEachBatch(

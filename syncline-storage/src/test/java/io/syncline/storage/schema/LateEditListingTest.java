@@ -2,18 +2,22 @@ package io.syncline.storage.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.storage.Replica;
+import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.schema.plan.MigrationPlan;
 import io.syncline.storage.schema.plan.MigrationPlanner;
 import io.syncline.storage.schema.publish.MigrationWorkflow;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -229,6 +233,36 @@ class LateEditListingTest {
     fleet.editRows(fleet.laptop, "SELECT 'advances the clock'");
     fleet.laptop.getDatabase().executeScript("UPDATE customer SET mobile = '0171' WHERE id = 1");
     unpinLaptop();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, SQL", "false, PAGE", "true, SQL", "true, PAGE"})
+  void listsOnlyTheLateEditsOfASnapshot(
+      boolean isRebuild, WriterMode mode, @TempDir Path directory) {
+    Replica reader = fleet.replicas.get(2);
+    fleet.laptop.getSchema().setPin(1);
+    fleet.migrate("UPDATE customer SET price = (SELECT sum(price) FROM customer)");
+    fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150 WHERE id = 2");
+    fleet.laptop.getSchema().clearPin();
+    fleet.laptop.getSchema().applyPendingMigrations();
+    fleet.editRows(fleet.laptop, "UPDATE customer SET price = 160 WHERE id = 3");
+    fleet.laptop.sealEdits();
+    reader.mergeBatches(
+        fleet.laptop.getSealedBatches().listBatches(0, 10).stream()
+            .map(batch -> Batch.decode(batch.getEncoded().readAll()))
+            .toList(),
+        Map.of());
+    Path snapshotFile = directory.resolve("snapshot.db");
+    reader.writeSnapshot(snapshotFile);
+
+    fleet.headquarters.setWriterMode(mode);
+    if (isRebuild) {
+      fleet.headquarters.rebuildFromSnapshot(snapshotFile, () -> {});
+    } else {
+      fleet.headquarters.mergeSnapshot(snapshotFile);
+    }
+
+    assertListedValues("missed_migration [2] {price=150}");
   }
 
   private void unpinLaptop() {
