@@ -184,6 +184,9 @@ class EmbeddingTest extends FleetTestBase {
     fleet.publishMigration(
         """
         CREATE TABLE job(id INTEGER PRIMARY KEY, code, state CHECK (state IN ("open", 'open', "it's")));
+        CREATE TABLE grade(id INTEGER PRIMARY KEY,
+          first_grade DEFAULT 'a' CHECK (first_grade IN ("a","b","c","d","e","f","g","h","i","j","k")),
+          last_grade CHECK (last_grade IN ('a','b','c','d','e','f','g','h','i','j','k')));
         CREATE UNIQUE INDEX open_job ON job(code) WHERE state = "open";
         CREATE VIEW open_jobs AS SELECT 'state', "state" FROM job WHERE state = "open";""");
     try (Syncline site = Syncline.open(fleet.joinDevice("laptop"));
