@@ -1,10 +1,12 @@
 package io.syncline.jdbc;
 
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.sqlite.core.DB;
 
 /**
  * An insert that reports its keys through a RETURNING clause. Unlike {@code last_insert_rowid()},
@@ -26,6 +28,30 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
   public boolean execute() throws SQLException {
     executeLargeUpdate();
     return false;
+  }
+
+  @Override
+  public ResultSet executeQuery() throws SQLException {
+    keyRows.clear();
+    ResultSet rows = super.executeQuery();
+    hideKeyColumns();
+    return rows;
+  }
+
+  @Override
+  public ResultSetMetaData getMetaData() throws SQLException {
+    ResultSetMetaData metadata = super.getMetaData();
+    hideKeyColumns();
+    return metadata;
+  }
+
+  /** Limits the result to the columns of the application's RETURNING clause, if there is one. */
+  private void hideKeyColumns() throws SQLException {
+    String[] names = pointer.safeRun(DB::column_names);
+    if (names.length > keyColumnNames.size()) {
+      rs.colsMeta = Arrays.copyOf(names, names.length - keyColumnNames.size());
+      rs.cols = rs.colsMeta;
+    }
   }
 
   @Override
@@ -97,6 +123,7 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
   }
 
   private int insertRows() throws SQLException {
+    rs.colsMeta = null; // sqlite-jdbc then reads all column names again.
     List<Object[]> rows = queryRows();
     for (Object[] row : rows) {
       keyRows.add(Arrays.copyOfRange(row, row.length - keyColumnNames.size(), row.length));

@@ -79,6 +79,18 @@ final class OpenQueries {
     }
   }
 
+  /** Returns whether an unfinished query holds a read snapshot. */
+  synchronized boolean hasSnapshot() throws SQLException {
+    for (var iterator = attachedQueries.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<CoreStatement, Query> query = iterator.next();
+      if (!query.getKey().pointer.isClosed() && isUnfinished(query.getValue())) {
+        return true;
+      }
+      iterator.remove();
+    }
+    return false;
+  }
+
   /** Returns whether any query was unfinished. */
   synchronized boolean detachQueries() throws SQLException {
     int previousCount = detachedQueries.size();

@@ -107,6 +107,9 @@ final class SynclineConnection extends JDBC4Connection {
     SqlCall<T> trackedCall =
         () -> {
           T result = call.call();
+          if (statement.getRows() instanceof SynclineResultSet rows) {
+            rows.setLocks(sql.access() == Access.READ ? transactions.getLocks() : null);
+          }
           if (sql.access() == Access.READ || sql.access() == Access.NONE) {
             openQueries.addQuery(statement);
           } else {

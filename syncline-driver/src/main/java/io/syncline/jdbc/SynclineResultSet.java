@@ -13,7 +13,7 @@ import org.sqlite.jdbc4.JDBC4ResultSet;
 
 /**
  * A result set whose {@code getInt} fails on a 64-bit value, such as an assigned key, where
- * sqlite-jdbc's truncates it.
+ * sqlite-jdbc's truncates it. It also fails if its snapshot has lost its lock.
  */
 final class SynclineResultSet extends JDBC4ResultSet {
   private static final String OUT_OF_RANGE_SQL_STATE = "22003";
@@ -22,6 +22,9 @@ final class SynclineResultSet extends JDBC4ResultSet {
   private static final @Nullable Field RESULT_SET_FIELD = findResultSetField();
 
   private boolean isAborted;
+
+  /** Null unless the rows come from a snapshot whose lock is yet to be verified. */
+  private @Nullable ConnectionLocks locks;
 
   private SynclineResultSet(CoreStatement statement) {
     super(statement);
@@ -52,19 +55,36 @@ final class SynclineResultSet extends JDBC4ResultSet {
     }
   }
 
+  void setLocks(@Nullable ConnectionLocks locks) {
+    this.locks = locks;
+  }
+
   @Override
   public boolean next() throws SQLException {
     if (isAborted) {
       throw new SQLException(
           "the result was closed by an error or a cancellation; run the query again");
     }
-    return super.next();
+    boolean hasRow = super.next();
+    if (locks != null && (!hasRow || locks.hasKnownLoss())) {
+      ConnectionLocks unverifiedLocks = locks;
+      locks = null;
+      isAborted = true; // Remains set if checkRows throws.
+      unverifiedLocks.checkRows();
+      isAborted = false;
+    }
+    return hasRow;
   }
 
   @Override
   public void close() throws SQLException {
     isAborted = false;
+    ConnectionLocks unverifiedLocks = row > 1 ? locks : null; // The execution read the first row.
+    locks = null;
     super.close();
+    if (unverifiedLocks != null && !stmt.conn.isClosed()) {
+      unverifiedLocks.checkRows();
+    }
   }
 
   @Override

@@ -43,6 +43,7 @@ final class TransactionControl {
   private final OpenQueries openQueries;
   private final WalRestartControl restarts;
   private final ConnectionLocks locks;
+  private final LocalTriggerGuard triggerGuard;
 
   /** Whether the application has started a transaction and has not ended it. */
   private boolean isTransactionExpected;
@@ -81,7 +82,12 @@ final class TransactionControl {
     restarts =
         new WalRestartControl(
             connection, site.getDatabaseFile(), openQueries, sharedDatabase.getWalVerifier());
-    locks = new ConnectionLocks(connection, sharedDatabase.getLockMonitor());
+    locks = new ConnectionLocks(connection, sharedDatabase.getLockMonitor(), openQueries);
+    triggerGuard = new LocalTriggerGuard(connection);
+  }
+
+  ConnectionLocks getLocks() {
+    return locks;
   }
 
   /** Call before the connection closes. */
@@ -139,7 +145,7 @@ final class TransactionControl {
     if (access == Access.NONE || access == Access.UTILITY) {
       return statement.call();
     } else if (access == Access.READ && isAutoCommit) {
-      locks.checkQuery();
+      locks.checkQuery(isTransactionExpected);
       return statement.call();
     }
     T result;
@@ -182,6 +188,14 @@ final class TransactionControl {
     endRestartProtection();
   }
 
+  private boolean isCommit(CheckedSql sql) {
+    return sql.access() == Access.COMMIT
+        || (sql.access() == Access.END_SAVEPOINT
+            && !savepointNames.isEmpty()
+            && sql.isRelease()
+            && savepointNames.lastIndexOf(sql.getSavepointName()) == 0);
+  }
+
   private void trackSavepoint(CheckedSql sql) {
     if (sql.access() == Access.SAVEPOINT && (!isTransactionExpected || !savepointNames.isEmpty())) {
       savepointNames.add(sql.getSavepointName());
@@ -204,7 +218,9 @@ final class TransactionControl {
     while (true) {
       try {
         prepareTransaction(sql);
-        if (access == Access.WRITE && !isTransactionExpected && !hasOtherDatabase) {
+        if (access == Access.WRITE
+            && !isTransactionExpected
+            && (!hasOtherDatabase || triggerGuard.targetsMainDatabase())) {
           return callInOwnTransaction(statement);
         }
 
@@ -250,12 +266,17 @@ final class TransactionControl {
       isImmediate = false;
       hasDefinition = false;
       savepointNames.clear();
+      triggerGuard.clearChanges();
       locks.prepareTransaction();
-    } else if (access == Access.WRITE) {
+    } else if (access == Access.WRITE || access == Access.READ) {
       locks.checkWrite();
-    } else if (access != Access.READ) {
+    } else {
+      if (isCommit(sql)) {
+        triggerGuard.checkCommit();
+      }
       locks.checkCommit();
     }
+    triggerGuard.recordChange(sql.definition());
     hasDefinition |= sql.definition() != null;
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
@@ -293,6 +314,7 @@ final class TransactionControl {
         }
         throw e;
       }
+      triggerGuard.checkCommit();
       locks.checkCommit();
       database._exec("COMMIT");
       return result;

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,42 @@ class LockTest extends FleetTestBase {
       }
       executeSql(idle, INSERT);
       assertThat(queryColumn(idle, SELECT_IDS)).hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"next", "close", "query", "write"})
+  void failsOpenQueryThatLostItsLocks(String nextCall) throws Exception {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      executeSql(connection, INSERT + ", ('fan')");
+      readSiteFile("data.db-shm"); // An idle connection holds no snapshot.
+      ResultSet rows = connection.createStatement().executeQuery(SELECT_IDS);
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.next()).isTrue();
+      readSiteFile("data.db-shm");
+      assertThatThrownBy(
+              () -> {
+                switch (nextCall) {
+                  case "next" -> rows.next();
+                  case "close" -> rows.close();
+                  case "query" -> queryColumn(connection, SELECT_IDS);
+                  default -> executeSql(connection, "DELETE FROM work_order");
+                }
+              })
+          .hasMessageContaining("outside SQLite");
+      assertThat(connection.isClosed()).isTrue();
+    }
+  }
+
+  @Test
+  void failsReadOnlyTransactionThatLostItsLocks() throws Exception {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection.setReadOnly(true);
+      connection.setAutoCommit(false);
+      assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
+      readSiteFile("data.db-shm");
+      assertThatThrownBy(() -> queryColumn(connection, SELECT_IDS))
+          .hasMessageContaining("outside SQLite");
     }
   }
 

@@ -291,6 +291,25 @@ class StatementTest extends FleetTestBase {
   }
 
   @Test
+  void hidesKeyColumnsFromReturningClause() throws SQLException {
+    try (PreparedStatement insert =
+        connection.prepareStatement(
+            "INSERT INTO work_order(title) VALUES(?) RETURNING title", RETURN_GENERATED_KEYS)) {
+      for (String title : new String[] {"pump", "fan"}) {
+        insert.setString(1, title);
+        ResultSet rows = insert.executeQuery();
+        assertThat(rows.getMetaData().getColumnCount()).isEqualTo(1);
+        assertThat(readColumn(rows)).hasToString("[" + title + "]");
+      }
+      assertThat(insert.getMetaData().getColumnCount()).isEqualTo(1);
+      insert.setString(1, "valve");
+      insert.executeUpdate();
+      assertThat(readColumn(insert.getGeneratedKeys()))
+          .isEqualTo(queryColumn(connection, "SELECT max(id) FROM work_order"));
+    }
+  }
+
+  @Test
   void returnsKeyOfInsertWithReturningClause() throws SQLException {
     try (PreparedStatement insert =
         connection.prepareStatement(

@@ -24,7 +24,7 @@ public final class LockMonitor implements AutoCloseable {
   private final Path file;
   private final SharedByteLock databaseLock;
   private final SharedByteLock indexLock;
-  private long lossCount;
+  private volatile long lossCount;
 
   private LockMonitor(Path file) throws IOException {
     this.file = file;
@@ -90,6 +90,11 @@ public final class LockMonitor implements AutoCloseable {
     } catch (IOException e) {
       throw createError(file, e);
     }
+  }
+
+  /** Returns the latest result of {@link #readIndexLossCount}, without a system call. */
+  public long getKnownLossCount() {
+    return lossCount;
   }
 
   public boolean isDatabaseReplaced() {

@@ -1,0 +1,56 @@
+package io.syncline.jdbc;
+
+import static io.syncline.jdbc.TestFleet.executeSql;
+import static io.syncline.jdbc.TestFleet.queryColumn;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LocalTriggerGuardTest extends FleetTestBase {
+  private static final String LOCAL_SCHEMA_SQL =
+      """
+      CREATE TABLE local_log(id); CREATE VIEW local_one AS SELECT 1;
+      CREATE TRIGGER local_audit AFTER INSERT ON work_order
+      BEGIN INSERT INTO local_log SELECT NEW.id FROM local_one; END""";
+
+  @Test
+  void refusesCommitThatBreaksTrigger() throws SQLException {
+    try (Connection observer = DriverManager.getConnection(url)) {
+      executeSql(observer, LOCAL_SCHEMA_SQL);
+      for (String sql :
+          List.of(
+              "DROP TABLE LOCAL_LOG",
+              "DROP VIEW local_one",
+              "ALTER TABLE local_log ADD note",
+              "CREATE TEMP TABLE scratch(a); DROP TABLE local_log",
+              "BEGIN; DROP TABLE local_log; COMMIT",
+              "SAVEPOINT s; DROP TABLE local_log; RELEASE s")) {
+        try (Connection connection = DriverManager.getConnection(url)) {
+          assertThatThrownBy(() -> executeSql(connection, sql), "%s", sql)
+              .hasMessageContaining("a trigger on work_order");
+        }
+      }
+      executeSql(observer, INSERT);
+      assertThat(queryColumn(observer, "SELECT id FROM local_log")).hasSize(1);
+    }
+  }
+
+  @Test
+  void acceptsTransactionThatLeavesTriggersValid() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      executeSql(connection, LOCAL_SCHEMA_SQL);
+      executeSql(connection, "BEGIN; DROP TABLE local_log; CREATE TABLE local_log(a); COMMIT");
+      connection.setAutoCommit(false);
+      executeSql(connection, "DROP TABLE local_log");
+      assertThatThrownBy(connection::commit).hasMessageContaining("a trigger on work_order");
+      executeSql(connection, "DROP TRIGGER local_audit;" + INSERT);
+      connection.commit();
+      assertThat(queryColumn(connection, SELECT_IDS)).hasSize(1);
+    }
+  }
+}
