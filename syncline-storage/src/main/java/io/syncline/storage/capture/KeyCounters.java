@@ -22,6 +22,10 @@ public final class KeyCounters {
   private static final long EXHAUSTION_MARGIN = 1L << 31;
 
   private static final long MIN_SKIPPED_KEY_COUNT = 1L << 33;
+
+  /** Exceeds 15 random steps of an original that has a slot of its own. */
+  private static final long MIN_RANDOM_ZONE_SKIPPED_KEY_COUNT = 1L << 41;
+
   private static final long SKIP_MARGIN = 1L << 42;
 
   /** Skipping from a smaller key leaves keys below 2^53. */
@@ -42,6 +46,36 @@ public final class KeyCounters {
         });
   }
 
+  /** Advances the counters of {@code target} past those of {@code source}, which it replaces. */
+  public static void copyCounters(
+      Database source, Catalog sourceCatalog, Database target, Catalog targetCatalog) {
+    for (Table sourceTable : sourceCatalog.getLiveTables()) {
+      if (findMaxKey(source, sourceTable).isPresent()) {
+        targetCatalog.getLiveTables().stream()
+            .filter(table -> table.getId() == sourceTable.getId())
+            .findFirst()
+            .or(() -> targetCatalog.findLiveTable(sourceTable.getName()))
+            .ifPresent(table -> raiseCounter(target, table, readCounter(source, sourceTable)));
+      }
+    }
+  }
+
+  /** A table without large keys can assign none, so it does not take a large {@code counter}. */
+  private static void raiseCounter(Database database, Table table, long counter) {
+    OptionalLong maxKey = findMaxKey(database, table);
+    if (maxKey.isPresent()
+        && counter >= KeyLayout.MIN_ASSIGNED_KEY
+        && counter >= readCounter(database, table)
+        && (counter < MIN_LARGE_KEY || maxKey.getAsLong() >= MIN_LARGE_KEY)) {
+      skipKeys(database, table, Math.max(counter, maxKey.getAsLong()));
+    }
+  }
+
+  private static long readCounter(Database database, Table table) {
+    return database.queryLong(
+        "SELECT coalesce(max(seq), 0) FROM main.sqlite_sequence WHERE name = ?", table.getName());
+  }
+
   private static void skipKeys(Database database, Table table, long maxKey) {
     database.execute(
         "INSERT INTO sqlite_sequence SELECT ?1, 0 WHERE ?1 NOT IN (SELECT name FROM sqlite_sequence)",
@@ -52,7 +86,9 @@ public final class KeyCounters {
         WHERE name = ?1 AND (max(seq, ?2) < ?4 OR max(seq, ?2) BETWEEN ?5 AND ?6)""",
         table.getName(),
         maxKey,
-        MIN_SKIPPED_KEY_COUNT,
+        Math.max(maxKey, readCounter(database, table)) < KeyLayout.RANDOM_ZONE_END
+            ? MIN_RANDOM_ZONE_SKIPPED_KEY_COUNT
+            : MIN_SKIPPED_KEY_COUNT,
         MAX_SKIPPED_KEY,
         MIN_LARGE_KEY,
         Long.MAX_VALUE - SKIP_MARGIN);

@@ -21,6 +21,9 @@ public final class KeyLayout {
   /** A double represents every smaller key exactly. */
   public static final long MIN_LARGE_KEY = 1L << 53;
 
+  /** The end of the first zone, in which an insert after a pause skips up to 512 runs. */
+  static final long RANDOM_ZONE_END = MIN_LARGE_KEY / 32;
+
   /** Each smaller site id has a slot of its own. The other ids take turns in as many slots. */
   private static final int SLOT_COUNT = 8_192;
 
@@ -70,7 +73,7 @@ public final class KeyLayout {
 
   /** Returns the zones of {@code siteId} in key order. The last has the large keys. */
   static List<Zone> listZones(int siteId) {
-    long unit = MIN_LARGE_KEY / 32;
+    long unit = RANDOM_ZONE_END;
     return List.of(
         createZone(siteId, MIN_ASSIGNED_KEY, unit, 16_384, 10_000, 512),
         createZone(siteId, unit, 4 * unit, 11_000, 10_000, 1),

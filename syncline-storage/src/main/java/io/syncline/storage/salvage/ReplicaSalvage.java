@@ -7,6 +7,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.merge.UnsentWork;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.Outbox;
@@ -127,6 +128,14 @@ public final class ReplicaSalvage {
             steps.accept(
                 new ReplicaSalvage(
                     previousFile.resolveSibling(""), copy, target, blockFinder, report));
+            // If the counters are unreadable, the target's random skip remains.
+            SalvageReport.tryStep(
+                () ->
+                    KeyCounters.copyCounters(
+                        copy.getDatabase(),
+                        copy.replica().getSchema().getCatalog(),
+                        target.getDatabase(),
+                        target.getSchema().getCatalog()));
           }
         });
     return report.getLosses();

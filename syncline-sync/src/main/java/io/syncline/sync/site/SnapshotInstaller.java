@@ -3,6 +3,8 @@ package io.syncline.sync.site;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.salvage.DatabaseReplacement;
@@ -46,7 +48,7 @@ public final class SnapshotInstaller {
       Consumer<Outbox> clockCheckRecorder) {
     Path file = layout.getDatabaseFile();
     try {
-      Replica.createFromSnapshot(snapshotFile, store.getIdentity().siteId(), clock).close();
+      createReplica(snapshotFile, store.getIdentity().siteId(), clock);
       try (SiteReplacement replacement = new SiteReplacement(layout)) {
         boolean isMarked = Files.exists(layout.getCorruptionMarkerFile());
         if (!DatabaseFiles.hasContent(file)) {
@@ -90,6 +92,15 @@ public final class SnapshotInstaller {
       throw FileFailures.describeFailure("replace", file, e);
     } finally {
       DatabaseFiles.deleteDatabase(snapshotFile);
+    }
+  }
+
+  /** Edits of {@code siteId} in the snapshot show that another file can have assigned its keys. */
+  private static void createReplica(Path snapshotFile, int siteId, Clock clock) {
+    try (Replica replica = Replica.createFromSnapshot(snapshotFile, siteId, clock)) {
+      if (new AppliedBatches(replica.getDatabase()).getMaxClocks().containsKey(siteId)) {
+        KeyCounters.skipKeys(replica.getDatabase(), replica.getSchema().getCatalog());
+      }
     }
   }
 

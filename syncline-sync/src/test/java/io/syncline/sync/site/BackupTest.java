@@ -54,6 +54,26 @@ class BackupTest extends ControlFleetTestBase {
   }
 
   @Test
+  void assignsKeysAboveCounterOfReplacedFile() {
+    headquarters.executeSql("UPDATE sqlite_sequence SET seq = 1 << 50 WHERE name = 'job'");
+    fleet.closeNode(headquarters);
+    ControlNode restored = fleet.restoreNode(backupFile, "hq");
+    restored.executeSql("INSERT INTO job DEFAULT VALUES");
+
+    assertThat(restored.queryLong("SELECT max(id) FROM job")).isBetween(1L << 50, 1L << 51);
+  }
+
+  @Test
+  void assignsSmallKeysAfterReplacingFileWithLargeCounter() {
+    headquarters.executeSql("UPDATE sqlite_sequence SET seq = 1 << 60 WHERE name = 'job'");
+    fleet.closeNode(headquarters);
+    ControlNode restored = fleet.restoreNode(backupFile, "hq");
+    restored.executeSql("INSERT INTO job DEFAULT VALUES");
+
+    assertThat(restored.queryLong("SELECT max(id) FROM job")).isBetween(1L << 41, 1L << 43);
+  }
+
+  @Test
   void restoresDataThatMigrationsDropped() {
     headquarters.publishMigration("DROP TABLE job");
     headquarters.executeSql("SELECT 1");
