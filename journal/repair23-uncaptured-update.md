@@ -1,13 +1,15 @@
-# The comparison reverts an UPDATE made with triggers disabled (open)
+# The comparison reverted an UPDATE made with triggers disabled (partly fixed)
 
 **Found by** a model-run review of the content comparison.
 
-**Symptom.** The logged value replaces the committed one. `sync` warns, and `syncline_differences` keeps the row.
+**Symptom.** The logged value replaced the committed one.
 
-**Cause.** Such an UPDATE leaves another value under the same row clock, as a flipped bit or a stale page does: 10 to 11 can be either.
+**Cause.** Every value that contradicted the log counted as damage.
 
-**Fix.** None. Replicating the value would spread damage, and only listing it would end the repair of damaged values from the log.
+**Fix.** Only a value that a flipped bit or a stale page explains does. Any other stays and is listed, and `sync` exits with 1.
 
-**Cost.** None.
+**Open.** An UPDATE that changes one bit, such as 10 to 11, or that restores an earlier logged value, leaves the same file as that damage. It is reverted, with a warning, and `syncline_differences` keeps it.
 
-**Tests.** `repro/limits/comparison_reverts_uncaptured_update.py` is expected to fail.
+**Cost.** Damage of several bits needs `compare --keep`, and a snapshot can spread it meanwhile.
+
+**Tests.** `repro/limits/comparison_reverts_uncaptured_update.py`, `ContentComparisonTest`. `repro/limits/comparison_reverts_one_bit_update.py` is expected to fail.

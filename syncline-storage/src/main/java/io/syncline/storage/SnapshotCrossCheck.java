@@ -1,7 +1,6 @@
 package io.syncline.storage;
 
 import io.syncline.core.row.Cell;
-import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
@@ -10,6 +9,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
 import io.syncline.storage.batch.CommonHistory;
 import io.syncline.storage.collection.Collector;
+import io.syncline.storage.integrity.BitErrors;
 import io.syncline.storage.integrity.ContentScanner;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.RowReference;
@@ -36,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * timestamp show that either the snapshot or this site is damaged, but not which.
  */
 final class SnapshotCrossCheck {
-  /** A join checks a sample, because a whole check takes as long as the load. */
-  private static final long JOIN_BYTE_LIMIT = 4 << 20;
-
   private static final int ROWS_PER_TRANSACTION = 32;
   private static final int MAX_ROW_COUNT = 10_000;
   private static final String SNAPSHOT_NAME = "a snapshot";
@@ -65,34 +62,52 @@ final class SnapshotCrossCheck {
 
   /** Runs {@code join}, and keeps this site's disputed values until a comparison decides. */
   MergeResult checkJoin(Path snapshotFile, Supplier<MergeResult> join) {
-    boolean isSampled = database.getFile().toFile().length() > JOIN_BYTE_LIMIT;
-    int tableId = isSampled ? 1 + replica.getSiteId() % Math.max(1, catalog.getTables().size()) : 0;
-    findDisputes(
-        snapshotFile,
-        new ScanPosition(tableId, false, RowKey.MINIMUM),
-        isSampled ? JOIN_BYTE_LIMIT : Long.MAX_VALUE);
+    findDisputes(snapshotFile);
     MergeResult result = join.get();
     forEachRepairGroup(repairs -> replica.applyRepairs(repairs));
     return result;
   }
 
   /**
-   * Runs {@code rebuild}, and only lists the disputed values, because a revoked depot can have
-   * forged them.
+   * Runs {@code rebuild}, and keeps a disputed value until a comparison decides if a flipped bit in
+   * the snapshot explains it. It only lists the others, because a revoked depot can have forged
+   * them.
    */
   MergeResult checkRebuild(Path snapshotFile, Supplier<MergeResult> rebuild) {
     isRebuild = true;
-    findDisputes(snapshotFile, ScanPosition.START, Long.MAX_VALUE);
+    findDisputes(snapshotFile);
     MergeResult result = rebuild.get();
     forEachRepairGroup(
-        repairs -> database.runInTransaction(() -> repairs.forEach(this::listReplacedRow)));
+        repairs -> {
+          database.runInTransaction(() -> repairs.forEach(this::listReplacedRow));
+          replica.applyRepairs(
+              repairs.stream().map(SnapshotCrossCheck::selectFlippedValues).toList());
+        });
     return result;
+  }
+
+  /** Restricts {@code undo} to the values that differ from the loaded ones in one bit. */
+  private static RowRepair selectFlippedValues(RowRepair undo) {
+    RowVersion loaded = undo.compared();
+    List<Value> values = new ArrayList<>(Objects.requireNonNull(loaded.values()));
+    List<Value> siteValues = Objects.requireNonNull(Objects.requireNonNull(undo.other()).values());
+    for (int index = 0; index < values.size(); index++) {
+      if (BitErrors.differsInOneBit(values.get(index), siteValues.get(index))) {
+        values.set(index, siteValues.get(index));
+      }
+    }
+    return new RowRepair(
+        RowRepair.Action.RESTORE,
+        loaded,
+        new RowVersion(loaded.table(), loaded.key(), loaded.clock(), values),
+        SNAPSHOT_NAME);
   }
 
   /** Also lists the row as unresolved, so that the next comparison has a depot check its log. */
   private void listReplacedRow(RowRepair undo) {
     RowVersion replaced = Objects.requireNonNull(undo.other());
-    if (!Objects.equals(replaced.values(), undo.compared().values())) {
+    RowVersion kept = Objects.requireNonNull(selectFlippedValues(undo).other());
+    if (!Objects.equals(replaced.values(), kept.values())) {
       new Differences(database)
           .addDifference(
               new RowRepair(RowRepair.Action.REPLACE, replaced, undo.compared(), SNAPSHOT_NAME),
@@ -102,7 +117,7 @@ final class SnapshotCrossCheck {
     new Differences(database).addSuspect(undo, clock.getEpochMillis());
   }
 
-  private void findDisputes(Path snapshotFile, ScanPosition start, long byteLimit) {
+  private void findDisputes(Path snapshotFile) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
       ReplicaSchema schema = replica.getSchema();
       ReplicaSchema snapshotSchema = new ReplicaSchema(snapshot, replica.getSiteId(), clock);
@@ -127,8 +142,8 @@ final class SnapshotCrossCheck {
                         database,
                         snapshot,
                         catalog,
-                        start,
-                        byteLimit,
+                        ScanPosition.START,
+                        Long.MAX_VALUE,
                         rows -> compareRows(snapshot, history, rows));
                     return true;
                   });

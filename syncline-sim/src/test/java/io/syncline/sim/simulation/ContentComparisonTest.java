@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -110,12 +111,9 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
             (environment, site) -> new Headquarters(environment, site).revokeSite("stolen")));
     flipBit(headquarters, "value-0".getBytes(StandardCharsets.UTF_8));
 
-    assertThat(syncAndCompare(laptop).warnings())
-        .singleElement()
-        .asString()
-        .contains("syncline_differences");
+    assertThat(syncAndCompare(laptop).problem()).isNull();
 
-    assertThat(readDifferences(laptop)).contains("job ['a'] 1 \"state\" = 'value-0'");
+    assertThat(readDifferences(laptop)).isEmpty();
     assertThat(readJobs(laptop)).isEqualTo(readJobs(headquarters)).contains("a=value-0");
   }
 
@@ -249,7 +247,7 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void depotsRepairEachOtherByMajority() {
+  void majorityOfDepotsOnlyListsUnloggedValue() {
     writeWithoutCapture(headquarters, "INSERT INTO job VALUES ('old', 'adopted-0')");
     SimulatedSite north = fleet.addSite("north", Role.DEPOT);
     SimulatedSite south = fleet.addSite("south", Role.DEPOT);
@@ -258,14 +256,14 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     fleet.skipTime(Duration.ofHours(2));
     fleet.getScheduler().runFor(200_000);
 
-    assertThat(List.of(headquarters, north, south))
+    assertThat(List.of(headquarters, south))
         .allSatisfy(depot -> assertThat(readJobs(depot)).contains("old=adopted-0"));
-    assertThat(readDifferences(headquarters)).isEmpty();
+    assertThat(readDifferences(north)).containsExactly("job ['old'] 0 \"state\" = 'adopted-1'");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void secondDeviceOutvotesDeviceButNotHeadquarters(boolean isDepotDamaged) {
+  void majorityOfDevicesOnlyListsUnloggedValue(boolean isDepotDamaged) {
     writeWithoutCapture(headquarters, "INSERT INTO job VALUES ('old', 'adopted-0')");
     SimulatedSite first = addDevice("first");
     SimulatedSite second = addDevice("second");
@@ -273,11 +271,14 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
 
     assertThat(syncAndCompare(first).problem()).contains("table job at key ['old']");
     syncAndCompare(second);
+    assertThat(syncAndCompare(first).problem()).contains("--keep site");
     if (isDepotDamaged) {
-      assertThat(syncAndCompare(first).problem()).contains("--keep site");
       assertThat(readJobs(headquarters)).contains("old=adopted-1");
       keepSiteRows(first);
       syncAndCompare(second);
+    } else {
+      fleet.awaitResult(
+          first.callDevice(device -> device.compareContents(List.of(), Resolution.KEEP_DEPOT)));
     }
 
     assertThat(syncAndCompare(first).problem()).isNull();
@@ -304,6 +305,61 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
         .hasSize(resolution == Resolution.KEEP_SITE ? 3 : 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 21", "true, 0", "true, 21"})
+  void keepsUpdateWithoutCaptureUntilUserDecides(boolean isDepotUpdated, int dayCount) {
+    SimulatedSite tablet = addDevice("tablet");
+    fleet.skipTime(Duration.ofDays(dayCount));
+    fleet.getScheduler().runFor(10_000);
+    syncAndCompare(laptop);
+    SimulatedSite author = isDepotUpdated ? headquarters : laptop;
+    writeWithoutCapture(author, "UPDATE job SET state = 'done' WHERE id = 'a'");
+    syncAndCompare(laptop);
+    syncAndCompare(tablet);
+
+    assertThat(syncAndCompare(laptop).problem()).contains("['a']", "--keep site");
+    assertThat(readJobs(author)).contains("a=done");
+    assertThat(readJobs(tablet)).contains("a=value-0");
+
+    keepSiteRows(laptop);
+    assertThat(syncAndCompare(tablet).problem()).isNull();
+    assertThat(readJobs(tablet))
+        .isEqualTo(readJobs(headquarters))
+        .contains(isDepotUpdated ? "a=value-0" : "a=done");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsStaleValueOnEitherSideFromLog(boolean isDepotDamaged) {
+    commitSql(laptop, "UPDATE job SET state = 'done' WHERE id = 'a'");
+    syncAndCompare(laptop);
+    writeWithoutCapture(
+        isDepotDamaged ? headquarters : laptop, "UPDATE job SET state = 'value-0' WHERE id = 'a'");
+
+    assertThat(syncAndCompare(laptop).problem()).isNull();
+
+    assertThat(readJobs(laptop)).isEqualTo(readJobs(headquarters)).contains("a=done");
+  }
+
+  @Test
+  void snapshotDoesNotSpreadFlippedValueInLargeReplica() {
+    writeWithoutCapture(
+        headquarters,
+        """
+        WITH RECURSIVE series(number) AS (SELECT 1 UNION ALL SELECT number + 1 FROM series WHERE number < 200)
+        INSERT INTO note SELECT 'a', number, zeroblob(100000) FROM series;
+        INSERT INTO note VALUES ('z', 1, 'adopted-0')""");
+    SimulatedSite tablet = addDevice("tablet");
+    flipBit(headquarters, "adopted-0".getBytes(StandardCharsets.UTF_8));
+    Path file = directory.resolve("headquarters.snapshot");
+    SnapshotFile.exportSnapshot(headquarters.findSite().orElseThrow(), file);
+
+    SnapshotFile.importSnapshot(tablet.findSite().orElseThrow(), file);
+
+    assertThat(queryStrings(tablet, "SELECT body FROM note WHERE job = 'z'"))
+        .containsExactly("adopted-0");
+  }
+
   @Test
   void comparesEveryPartWithinWeekWhileBothSitesWrite() {
     commitSql(
@@ -313,7 +369,8 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
         INSERT INTO note SELECT char(65 + number % 3 + number % 2 * 32), number / 2.0, zeroblob(100000) FROM series""");
     syncAndCompare(laptop);
     writeWithoutCapture(
-        laptop, "UPDATE note SET body = 'damaged' WHERE number IN (1, 1.5, 2, 149, 149.5, 150)");
+        laptop,
+        "UPDATE note SET body = CAST(x'01' || zeroblob(99999) AS BLOB) WHERE number IN (1, 1.5, 2, 149, 149.5, 150)");
 
     long repairedRowCount = 0;
     for (int day = 0; day < 7; day++) {

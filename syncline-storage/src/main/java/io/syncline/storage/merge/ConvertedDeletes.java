@@ -54,7 +54,7 @@ final class ConvertedDeletes {
     return false;
   }
 
-  private List<RowKey> listConvertedKeys(Table table, RowKey key) {
+  List<RowKey> listConvertedKeys(Table table, RowKey key) {
     List<Value> values = key.getValues();
     List<List<Value>> keys = new ArrayList<>(List.of(values));
     for (int index = 0; index < values.size() && keys.size() < MAX_KEY_COUNT; index++) {

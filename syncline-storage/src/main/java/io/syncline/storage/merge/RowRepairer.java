@@ -21,6 +21,7 @@ import io.syncline.storage.schema.definition.VersionDependentIndexes;
 import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,14 @@ public final class RowRepairer {
     RowVersion compared = repair.compared();
     boolean isDeleteUnsent =
         new ConvertedDeletes(database, stores.siteId).explainsDifference(repair);
-    switch (isDeleteUnsent ? RowRepair.Action.REPLICATE : repair.action()) {
+    Optional<RowVersion> duplicate =
+        new ConvertedInserts(database, stores.siteId)
+            .findDuplicate(repair)
+            .filter(row -> stores.unsealedRows.findEdits(row.table(), row.key()) == null);
+    duplicate.ifPresent(row -> deleteRow(row, result));
+    switch (isDeleteUnsent || duplicate.isPresent()
+        ? RowRepair.Action.REPLICATE
+        : repair.action()) {
       case REPLACE -> {
         replaceRow(compared, Objects.requireNonNull(repair.other()));
         differences.addDifference(repair, true, stores.clock.getEpochMillis());
@@ -155,6 +163,15 @@ public final class RowRepairer {
     }
     cursor.finish();
     clocks.flushBlocks();
+  }
+
+  /** Deletes {@code row}, and records that as an edit. */
+  private void deleteRow(RowVersion row, MergeResult result) {
+    RowVersion absent = new RowVersion(row.table(), row.key(), row.clock(), null);
+    replaceRow(row, absent);
+    recordEdit(absent, row);
+    result.addChangedKeys(row.table(), Stream.of(row.key()));
+    result.addAppliedEdits(1);
   }
 
   /** Writes only the columns that differ, so that concurrent edits of the others stay. */

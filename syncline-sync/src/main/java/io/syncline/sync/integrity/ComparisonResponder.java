@@ -52,6 +52,7 @@ final class ComparisonResponder {
   private final List<RowRepair> repairs = new ArrayList<>();
   private final List<RowReference> disputedRows = new ArrayList<>();
   private final Set<Hash> searchedHashes = new HashSet<>();
+  private final LoggedValues loggedValues = new LoggedValues();
   private boolean isSearchComplete;
   private long listedByteCount;
 
@@ -144,12 +145,13 @@ final class ComparisonResponder {
     }
   }
 
-  private void answerRow(RowReference row, ComparedRow peerRow, RowState loggedWrites) {
+  private void answerRow(RowReference row, ComparedRow peerRow, RowState allLoggedWrites) {
     RowVersion stored =
         RowVersion.readVersion(
             replica.getDatabase(),
             replica.getSchema().getCatalog().getTable(row.tableId()),
             row.key());
+    RowState loggedWrites = loggedValues.removeOverwrittenCells(allLoggedWrites, stored);
     // The log also refutes a damaged value that a snapshot has copied to the peer.
     RowVersion version = stored.withWrittenValues(removeTieLosers(loggedWrites, stored));
     if (!Objects.equals(version.values(), stored.values())) {
@@ -171,11 +173,7 @@ final class ComparisonResponder {
     if (exceedsFrame && request.getAcceptsFragments()) {
       ComparisonMessages.addMissingValues(answer, version, peerRow);
     }
-    decideRow(
-        version,
-        peerRow,
-        version.zeroShownWrites(loggedWrites, request.getCollectedClock()),
-        answer);
+    decideRow(version, peerRow, loggedWrites, answer);
     listRow(answer, reply::addRows);
     listedByteCount += exceedsFrame ? ComparisonMessages.TARGET_LIST_BYTES : 0;
   }
@@ -185,7 +183,8 @@ final class ComparisonResponder {
    * repairs its own and answers with that.
    */
   private void decideRow(
-      RowVersion version, ComparedRow peerRow, RowState loggedWrites, ComparedRow.Builder answer) {
+      RowVersion version, ComparedRow peerRow, RowState datedWrites, ComparedRow.Builder answer) {
+    RowState loggedWrites = version.zeroShownWrites(datedWrites, request.getCollectedClock());
     RowReference row = version.getReference();
     RowVersion peerVersion = ComparisonMessages.decodeVersion(version, peerRow);
     if (peerVersion == null) {
@@ -195,20 +194,23 @@ final class ComparisonResponder {
     RowContents contents = version.toContents(request.getCollectedClock());
     RowContents peerContents = peerVersion.toContents(request.getCollectedClock());
     if (contents.resultsFrom(peerContents, loggedWrites)) {
-      answer.setIsConfirmed(true);
+      // The depot's clock can have timestamps that the peer has collected.
+      long collectedClock = request.getCollectedClock();
+      RowState evidence =
+          loggedValues.removeOverwrittenCells(
+              datedWrites, peerVersion.keepEqualClock(version, collectedClock));
+      answer.setIsConfirmed(
+          contents.resultsFrom(peerContents, version.zeroShownWrites(evidence, collectedClock)));
       return;
     }
     int voteCount = 1 + votes.listVoters(row, contents.computeHash()).size();
     List<SiteIdentity> peerVoters = votes.listVoters(row, peerContents.computeHash());
-    boolean hasPeerMajority = peerVoters.size() > voteCount;
+    // A majority decides only row clocks, because its members can be copies of one damaged file.
+    boolean hasEqualValues = Objects.equals(peerVersion.values(), version.values());
+    boolean hasPeerMajority = hasEqualValues && peerVoters.size() > voteCount;
     boolean isOutvoted = hasPeerMajority && RowVotes.includesHeadquarters(peerVoters);
-    // Devices can return lost row clocks to an only depot, but cannot set a value.
     boolean isPeerTrusted =
-        peer.role().isDepot()
-            || isOutvoted
-            || (hasPeerMajority
-                && depotCount == 1
-                && Objects.equals(peerVersion.values(), version.values()));
+        peer.role().isDepot() || isOutvoted || (hasPeerMajority && depotCount == 1);
     if (peerContents.resultsFrom(contents, loggedWrites)
         || (isPeerTrusted && peerContents.shouldReplace(contents, isOutvoted))) {
       repairs.add(
@@ -221,7 +223,7 @@ final class ComparisonResponder {
       return;
     }
     disputedRows.add(row);
-    answer.setIsConfirmed(voteCount > Math.max(1, peerVoters.size()));
+    answer.setIsConfirmed(hasEqualValues && voteCount > Math.max(1, peerVoters.size()));
   }
 
   /** A copy of the author can have written the greater value, in a batch that was not searched. */
@@ -256,7 +258,10 @@ final class ComparisonResponder {
                     (tableId, change) ->
                         writes.computeIfPresent(
                             new RowReference(tableId, change.key()),
-                            (row, joined) -> joined.join(change)));
+                            (row, joined) -> {
+                              loggedValues.addValues(row, change);
+                              return joined.join(change);
+                            }));
               });
     }
     return writes;

@@ -17,6 +17,7 @@ import io.syncline.sync.protocol.wire.ComparedRow;
 import io.syncline.sync.protocol.wire.ComparedRows;
 import io.syncline.sync.protocol.wire.ComparisonRequest;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,11 +51,8 @@ final class RowReconciler {
   /**
    * A row that a depot has with the contents {@code otherHash}, while this site has {@code
    * siteHash}.
-   *
-   * @param isOutvoted whether a majority that headquarters has not confirmed has {@code otherHash}
    */
-  private record Dispute(
-      RowRepair listing, long siteHash, long otherHash, SiteIdentity depot, boolean isOutvoted) {}
+  private record Dispute(RowRepair listing, long siteHash, long otherHash, SiteIdentity depot) {}
 
   /**
    * This site's versions of some rows.
@@ -88,15 +86,15 @@ final class RowReconciler {
       work = work.thenCompose(unused -> tryAskDepot(depot, disputes.keySet()));
     }
     if (headquarters.isPresent()) {
-      work = work.thenCompose(unused -> tryAskDepot(headquarters.get(), listOutvotedRows()));
+      work = work.thenCompose(unused -> tryAskDepot(headquarters.get(), listRowsForHeadquarters()));
     }
     return work.thenCompose(
         unused -> writer.applyRepairs(disputes.values().stream().map(Dispute::listing).toList()));
   }
 
-  private List<RowReference> listOutvotedRows() {
+  private List<RowReference> listRowsForHeadquarters() {
     return disputes.entrySet().stream()
-        .filter(entry -> entry.getValue().isOutvoted())
+        .filter(entry -> entry.getValue().depot().role() != Role.HEADQUARTERS)
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -186,13 +184,14 @@ final class RowReconciler {
 
     List<SiteIdentity> voters = new ArrayList<>(List.of(depot));
     if (earlier != null
+        && other != null
+        && Objects.equals(other.values(), version.values())
         && earlier.siteHash() == contents.computeHash()
         && earlier.otherHash() == answer.getContentHash()
         && earlier.depot().siteId() != depot.siteId()) {
       voters.add(earlier.depot());
     }
     boolean isConfirmed = answer.getIsConfirmed() || voters.size() > 1;
-    boolean isOutvoted = false;
     if (other != null
         && other.isConsistent()
         && (resolution == Resolution.KEEP_DEPOT
@@ -209,7 +208,6 @@ final class RowReconciler {
           || RowVotes.includesHeadquarters(voters)) {
         return Optional.of(repair);
       }
-      isOutvoted = true;
     }
     if (resolution == Resolution.KEEP_SITE) {
       return Optional.of(new RowRepair(RowRepair.Action.REPLICATE, version, other, depotName));
@@ -220,8 +218,7 @@ final class RowReconciler {
             new RowRepair(RowRepair.Action.LIST, version, other, depotName),
             contents.computeHash(),
             answer.getContentHash(),
-            depot,
-            isOutvoted));
+            depot));
     return Optional.empty();
   }
 

@@ -48,7 +48,7 @@ final class RowVotes {
   }
 
   /**
-   * Returns whether a majority of {@code voters} may replace a row. Sites that joined from a
+   * Returns whether a majority of {@code voters} may replace a row clock. Sites that joined from a
    * damaged depot are no independent copies.
    */
   static boolean includesHeadquarters(List<SiteIdentity> voters) {

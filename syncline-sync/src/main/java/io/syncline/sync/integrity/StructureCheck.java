@@ -2,8 +2,10 @@ package io.syncline.sync.integrity;
 
 import io.syncline.core.schema.Table;
 import io.syncline.storage.Replica;
+import io.syncline.storage.collection.Collector;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.storage.integrity.TableCheck;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
@@ -65,10 +67,21 @@ final class StructureCheck {
                                 table.getName());
                           }
                           schedule.requestFullPass();
+                          if (!services.getSite().getIdentity().role().isDepot()) {
+                            advanceHorizon(replica);
+                          }
                           replica.getRepairer().discardCorruptClocks();
                           replica.getQuarantine().retryFailedBatches();
                           return true;
                         }));
+  }
+
+  /** Makes an edit that a discarded row clock could supersede wait for a depot's row clocks. */
+  private void advanceHorizon(Replica replica) {
+    Database database = replica.getDatabase();
+    Collector collector =
+        new Collector(database, replica.getSchema(), replica.getOutbox(), services.getClock());
+    database.runInTransaction(() -> collector.advanceHorizon(new Horizon(Long.MAX_VALUE, 0)));
   }
 
   private static Optional<String> findDefectiveTable(Replica replica, LocalPart part) {

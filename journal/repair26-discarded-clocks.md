@@ -1,0 +1,15 @@
+# A late edit won while a corrupt block of row clocks was absent (partly fixed)
+
+**Found by** a model-run review of the content comparison.
+
+**Symptom.** A device showed an earlier value until the next comparison.
+
+**Cause.** Rows whose clocks were discarded counted as never edited.
+
+**Fix.** A device first moves its horizon past its last write, so a late edit waits for a depot's row clocks.
+
+**Open.** A depot keeps its horizon, because devices need its history. The horizon cannot move on a device that is pinned behind a migration, or past unsent edits.
+
+**Cost.** That device collects the row clocks of all tables, and needs a depot for each edit made before then.
+
+**Tests.** `repro/limits/late_edit_wins_without_clock_block.py`. `repro/limits/late_edit_wins_on_pinned_device.py` is expected to fail.
