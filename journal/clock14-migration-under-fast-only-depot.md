@@ -7,6 +7,8 @@
 **Cause.** `migrate` refuses only if a verified depot disagrees, and an only depot shares the command's clock.
 After a step it asks for `--assume-current`, without naming the clock.
 
-**Fix.** None yet. The uptime shows the step, but a pause reads the same, so a refusal needs a way out for a fleet without an online device.
+**Fix.** An only depot publishes no computed rows while its uptime shows a forward step since its last confirmed reading.
 
-**Tests.** `repro/history/migration_under_fast_only_depot.py`, an expected failure.
+**Cost.** A pause reads the same, so after one a device must sync first. An error since a reboot is not detected.
+
+**Tests.** `repro/history/migration_under_fast_only_depot.py`.

@@ -7,7 +7,7 @@ one.
 
 **Fix.** It copies the outbox with its clock evidence, and the ordinary seal follows. Only the transactions before the
 snapshot's horizon (400 days at a depot) still become batches at once, because only batches get collected clocks back.
-The clock probe that precedes the download is stored first, and restamps them. `recover` and `restore` have no probe.
+The clock probe that precedes the download is stored first, and restamps them. `recover` [probes too](file58-recover-sealed-unchecked.md); `restore` does not.
 
 **Cost.** A depot with an unconfirmed clock that refuses the site's does not replace its corrupt file.
 

@@ -8,7 +8,7 @@ an unsent edit.
 **Fix.** While no depot is reachable, `snapshot` seals a copy. Only `recover` accepts that file, and refuses it if the laptop's
 wall time in it is ahead of the depot's. A clock error smaller than the file's age passes that check.
 So if a refusal or the uptime shows an error, the copy gives the edits their earliest possible times.
-The laptop's own seal is never earlier, and supersedes them. Until then they lose to concurrent writes.
+The laptop's own seal is never earlier, and supersedes them; `RestoredEdits` keeps that out of its conflict list. Until then they lose to concurrent writes.
 An error since a reboot [stays undetected](file57-recover-backdated-edits.md): `repro/limits/recover_misses_boot_error.py`, an expected failure.
 
 **Tests.** `repro/operations/corrupt_only_depot_unsent_edits.py`, `repro/limits/recover_misses_clock_error.py`.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """B5, P5: an only depot whose uptime shows a step of two hours must publish no rows that are dated in the future."""
 
-from support import HOUR_S, JOB_SCHEMA_SQL, MachineClocks
-from fleet import Fleet, SetupError, check_equal, run_scenario
+from support import HOUR_S, JOB_SCHEMA_SQL, MachineClocks, run_sync
+from fleet import Fleet, SetupError, check_equal, run_scenario, wait_until
 
 
 def publish_under_fast_clock(fleet: Fleet, is_control: bool) -> None:
@@ -22,6 +22,12 @@ def publish_under_fast_clock(fleet: Fleet, is_control: bool) -> None:
     clocks.set_clock_error("hq", 0)
     fleet.sync_all()
     check_equal(fleet.get_status("a")["future_timestamp"], None, "future_timestamp of a")
+
+    for site in "hq", "a":  # A pause of both machines has the same readings. The device confirms the new time.
+        clocks.set_clock_error(site, 2 * HOUR_S)
+    wait_until(lambda: run_sync(fleet, "a", expected_code=None)["exit_code"] == 0, "a syncs")
+    fleet.run_command("migrate", "hq", fleet.root / "migrations", "--yes", "--assume-current")
+    check_equal(fleet.query_rows("hq", "SELECT count(*) FROM job"), [(3,)], "row count of hq")
 
 
 run_scenario(publish_under_fast_clock)

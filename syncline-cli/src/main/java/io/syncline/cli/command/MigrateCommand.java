@@ -11,6 +11,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.schema.plan.MigrationPlan;
 import io.syncline.storage.schema.publish.MigrationDryRun;
 import io.syncline.storage.schema.publish.MigrationWorkflow;
+import io.syncline.sync.depot.ConfirmedClockRecords;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.ScratchDirectory;
@@ -79,6 +80,10 @@ final class MigrateCommand extends SiteCommand {
             migrations = dryRun.stageEdits();
           }
         }
+      }
+      if (migrations.stream()
+          .anyMatch(migration -> !migration.getResidualEffects().listBlockHashes().isEmpty())) {
+        ConfirmedClockRecords.checkNoUnconfirmedStep(site);
       }
       if (isAssumedCurrent && !isDryRun) {
         Futures.awaitResult(headquarters.assumeChainIsCurrent());

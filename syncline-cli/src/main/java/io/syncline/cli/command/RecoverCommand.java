@@ -2,9 +2,14 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.sync.depot.RecoveredBatches;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.site.SnapshotFile;
+import io.syncline.sync.wire.ClockProbe;
+import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.ClockStepDetector;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,11 +34,26 @@ final class RecoverCommand extends SiteCommand {
   @Override
   int runOnSite(Site site) {
     SnapshotFile.importSnapshot(
-        site, file, batchFiles -> RecoveredBatches.appendBatches(site, batchFiles));
+        site,
+        file,
+        batchFiles -> RecoveredBatches.appendBatches(site, batchFiles),
+        outbox -> recordClockRefusal(site, outbox));
     reportOption.printOutcome(
         getContext(),
         new Report().addField("file", file),
         "Merged " + file + " into " + site.getDatabaseFile() + ".");
     return ExitCode.DONE;
+  }
+
+  /** Probes the reachable depots, and stores a verified one's refusal in {@code outbox}. */
+  private void recordClockRefusal(Site site, Outbox outbox) {
+    ClockStepDetector clockSteps = new ClockStepDetector(site.getClock());
+    try (NodeRuntime runtime = new NodeRuntime(getContext())) {
+      Futures.awaitResult(ClockProbe.checkClock(runtime.getEnvironment(), site.getControlStore()));
+    } catch (ClockSkewException skew) {
+      clockSteps.checkNoStep();
+      outbox.recordProvisionalRefusal(
+          skew.getOffsetMillis(), skew.isPeerConfirmed(), skew.getPeerSample());
+    }
   }
 }

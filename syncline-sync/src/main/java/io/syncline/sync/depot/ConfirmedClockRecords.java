@@ -1,12 +1,15 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.wire.ClockReading;
 import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.SiteRecord;
+import io.syncline.sync.site.Site;
 import io.syncline.sync.wire.ClockComparison;
+import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 
@@ -14,7 +17,7 @@ import java.util.List;
  * Keeps, as a site record, the readings of each depot's clock that another site has confirmed. With
  * them any depot can tell a device whether an earlier refusal came from a right clock.
  */
-final class ConfirmedClockRecords {
+public final class ConfirmedClockRecords {
   private static final int MAX_READING_COUNT = 64;
 
   private ConfirmedClockRecords() {}
@@ -37,6 +40,34 @@ final class ConfirmedClockRecords {
         .flatMapToLong(
             reading -> ClockComparison.decodeReading(reading).measureStep(sample).stream())
         .anyMatch(stepMillis -> Math.abs(stepMillis) <= Clock.MAX_SKEW_MILLIS);
+  }
+
+  /**
+   * Fails if {@code site} is the only depot, and its uptime shows a forward step of over five
+   * minutes since its last confirmed reading. Blocks.
+   */
+  public static void checkNoUnconfirmedStep(Site site) {
+    if (site.getControlStore().getView().getDepots().size() > 1
+        || !Files.exists(site.getLogFile())) {
+      return;
+    }
+    List<ClockReading> readings;
+    try (StreamLog log = site.openLog()) {
+      readings =
+          readRecord(log, site.getIdentity().siteId()).getConfirmedClocks().getReadingsList();
+    }
+    long stepMillis =
+        readings.isEmpty()
+            ? 0
+            : ClockComparison.decodeReading(readings.get(readings.size() - 1))
+                .measureStep(ClockSample.read(site.getClock()))
+                .orElse(0);
+    if (stepMillis > Clock.MAX_SKEW_MILLIS) {
+      throw new SynclineException(
+          "the clock has stepped forward by "
+              + ClockComparison.formatOffset(stepMillis)
+              + " since another site confirmed it; correct it, or run 'syncline serve' and sync a device with it, and try again");
+    }
   }
 
   /**

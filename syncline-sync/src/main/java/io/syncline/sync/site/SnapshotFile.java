@@ -6,6 +6,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.SnapshotRecovery;
+import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxEditor;
@@ -88,12 +89,23 @@ public final class SnapshotFile {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path copyFile = scratch.path().resolve("copy.db");
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
+      boolean clearsWallTimes;
       try (Replica replica = site.openReplica()) {
         DatabaseFiles.copyPages(replica.getDatabase(), copyFile);
         FileWarnings.expectEditsOfCopy(replica.getDatabase(), site.getClock().getEpochMillis());
+        clearsWallTimes = hasClockErrorEvidence(replica.getOutbox(), site.getClock());
+        if (clearsWallTimes) {
+          // The device's own seal replaces the edits of the copy, which is no conflict.
+          replica
+              .getDatabase()
+              .runInTransaction(
+                  () ->
+                      new RestoredEdits(replica.getDatabase())
+                          .recordEdits(replica.getOutbox(), site.getClock().getEpochMillis()));
+        }
       }
       try (Replica copy = Replica.open(copyFile, site.getClock())) {
-        if (hasClockErrorEvidence(copy.getOutbox(), site.getClock())) {
+        if (clearsWallTimes) {
           new OutboxEditor(copy.getDatabase(), copy.getSchema().getCatalog()).clearWallTimes();
         }
         copy.writeSnapshot(snapshot);
@@ -154,14 +166,19 @@ public final class SnapshotFile {
         file,
         batchFiles -> {
           throw createUnsentEditsError(file);
-        });
+        },
+        outbox -> {});
   }
 
   /**
    * Passes the files of the snapshot's unsent batches, if it has any, to {@code batchPublisher}
-   * before the merge.
+   * before the merge. Calls {@code clockCheckRecorder} before it seals edits of a corrupt file.
    */
-  public static void importSnapshot(Site site, Path file, Consumer<List<Path>> batchPublisher) {
+  public static void importSnapshot(
+      Site site,
+      Path file,
+      Consumer<List<Path>> batchPublisher,
+      Consumer<Outbox> clockCheckRecorder) {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
       List<Path> batchFiles =
@@ -182,7 +199,7 @@ public final class SnapshotFile {
         batchPublisher.accept(batchFiles);
       }
       if (new CorruptDatabase(site).confirmCorruption() || !site.hasDatabase()) {
-        site.installSnapshot(snapshot);
+        site.installSnapshot(snapshot, clockCheckRecorder);
         return;
       }
       try (Replica replica = site.openReplica()) {
