@@ -2,6 +2,7 @@ package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
@@ -13,9 +14,7 @@ import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.snapshot.TransferProgress;
-import io.syncline.sync.wire.ClockComparison;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -141,7 +140,8 @@ public final class SnapshotFile {
             .findLastClockCheck()
             .filter(
                 check ->
-                    ClockComparison.classifyContinuity(check, clock) == ClockContinuity.STEPPED)
+                    Math.abs(check.predictOffset(ClockSample.read(clock)).orElse(0))
+                        > Clock.MAX_SKEW_MILLIS)
             .isPresent();
   }
 
