@@ -23,7 +23,16 @@ public final class FileWarnings {
   private static final String LOSS_TEXT = "replacement_loss";
   private static final String OVERSIZED_EDIT_PREFIX = "oversized_edit_millis:";
 
+  private static final String FORK_MILLIS = "stream_fork_millis";
+  private static final String FORK_DEPOT_ID = "stream_fork_depot_id";
+
   private FileWarnings() {}
+
+  /** Records that another depot has different entries in a stream of {@code depotId}. */
+  public static void recordForkedStream(Database database, int depotId, long nowMillis) {
+    new Metadata(database).setValue(FORK_DEPOT_ID, depotId);
+    new Metadata(database).setValue(FORK_MILLIS, nowMillis);
+  }
 
   /** Records that edits of {@code tableNames} were too large to seal. */
   public static void recordOversizedEdits(
@@ -40,7 +49,8 @@ public final class FileWarnings {
     Metadata metadata = new Metadata(database);
     metadata.setValue(COPY_START_MILLIS, nowMillis);
     metadata.setValue(OTHER_COPY_MILLIS, 0);
-    database.execute("DELETE FROM _syncline_meta WHERE name IN (?, ?)", LOSS_MILLIS, LOSS_TEXT);
+    database.execute(
+        "DELETE FROM _syncline_meta WHERE name IN (?, ?, ?)", LOSS_MILLIS, LOSS_TEXT, FORK_MILLIS);
     database.execute("DELETE FROM _syncline_meta WHERE name GLOB ? || '*'", OVERSIZED_EDIT_PREFIX);
   }
 
@@ -84,6 +94,12 @@ public final class FileWarnings {
   public static List<String> listWarnings(Database database, Catalog catalog, long nowMillis) {
     List<String> warnings = new ArrayList<>();
     new Differences(database).findProblem(catalog).ifPresent(warnings::add);
+    if (new Metadata(database).getLong(FORK_MILLIS) > Math.max(0, nowMillis - WARNING_MILLIS)) {
+      warnings.add(
+          Text.format(
+              "the depot with siteId=%d has signed two different histories; revoke it, and run 'syncline compare' on the other depots",
+              new Metadata(database).getLong(FORK_DEPOT_ID)));
+    }
     if (new Metadata(database).getLong(OTHER_COPY_MILLIS)
         > Math.max(0, nowMillis - WARNING_MILLIS)) {
       warnings.add(

@@ -5,6 +5,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -255,6 +256,15 @@ public final class StreamLog implements AutoCloseable {
   /** Returns when this depot's clock last agreed with its peers, or 0. */
   public long getClockAgreementMillis() {
     return database.queryLong("SELECT epoch_millis FROM clock_agreement");
+  }
+
+  /**
+   * Returns the chain hash of {@code streamId}, if it is known and the stream ends at {@code
+   * offset}.
+   */
+  public Optional<Hash> findHeadHash(long streamId, long offset) {
+    Head head = readHead(streamId);
+    return Optional.ofNullable(head.offset() == offset ? head.hash() : null);
   }
 
   public void recordClockAgreement(long epochMillis) {

@@ -37,6 +37,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   private final RangeSender rangeSender;
   private final RangeReceiver rangeReceiver;
   private final SiteRecordSender recordSender;
+  private final HeadComparison headComparison;
 
   /** What the peer had when the link opened; null once this depot has it too. */
   private @Nullable VersionVector catchUpTarget;
@@ -59,6 +60,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
         new RangeSender(link, services, streamIds -> streamIds.forEach(followedStreamIds::remove));
     rangeReceiver = new RangeReceiver(link, services, null, this);
     recordSender = new SiteRecordSender(link, services.getLog());
+    headComparison = new HeadComparison(link, services);
   }
 
   Link getLink() {
@@ -131,7 +133,10 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   @Override
   public void onMessage(Message message) {
     switch (message.getBodyCase()) {
-      case ADVANCE -> receiveAdvance(VectorCodec.decodeVector(message.getAdvance()));
+      case ADVANCE -> {
+        receiveAdvance(VectorCodec.decodeVector(message.getAdvance()));
+        headComparison.compareHashes(message);
+      }
       case FETCH -> serveFetch(VectorCodec.decodeFetch(message.getFetch()));
       case RANGE -> receiveRange(message);
       case UNAVAILABLE -> giveUpStreams(VectorCodec.decodeOffsets(message.getUnavailable()));
@@ -153,6 +158,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
 
   @Override
   public void onHeartbeat() {
+    headComparison.sendHashes(peerHeads);
     idleHeartbeatCount = link.isReceivingFrame() ? 0 : idleHeartbeatCount + 1;
   }
 
@@ -199,6 +205,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
       throw conflict;
     }
     LOGGER.warn("{} sent a forked range: {}", link.getPeer(), conflict.getMessage());
+    headComparison.recordFork(encoded.getStreamId());
     giveUpStreams(Map.of(encoded.getStreamId(), 0L));
   }
 
