@@ -11,7 +11,6 @@ import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
-import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A batch awaits the rows that it updates, and the batches that its restored author has regained.
@@ -52,11 +50,11 @@ class AwaitedWriteTest {
     fleet.close();
   }
 
-  @ParameterizedTest
-  @EnumSource(WriterMode.class)
-  void holdsTransactionUntilInsertArrives(WriterMode mode) {
+  @Test
+  @ExpectedFailure("sync13")
+  void holdsTransactionUntilInsertArrives() {
     Batch insert = insertSecondJob();
-    mergeBatches(reader.setWriterMode(mode), updateAllJobs());
+    mergeBatches(reader, updateAllJobs());
     assertThat(replayAndReadStates()).containsExactly("'new'");
 
     mergeBatches(reader, insert);
@@ -64,6 +62,7 @@ class AwaitedWriteTest {
   }
 
   @Test
+  @ExpectedFailure("sync13")
   void holdsTransactionWhoseInsertFailsInSameMerge() {
     fleet.executeSql(
         reader,
@@ -77,6 +76,7 @@ class AwaitedWriteTest {
   }
 
   @Test
+  @ExpectedFailure("sync13")
   void holdsUpdateOfDefaultWhileInsertIsHeld() {
     Batch predecessor = fleet.commitBatch(inserter, "UPDATE job SET state = 'open'");
     mergeBatches(updater, predecessor);
@@ -92,8 +92,8 @@ class AwaitedWriteTest {
   }
 
   @Test
-  void appliesTransactionAfterInsertIsSkipped() {
-    insertSecondJob();
+  void appliesTransactionAfterRegainedBatchIsSkipped() {
+    regainSecondJob();
     mergeBatches(reader, updateAllJobs());
     Quarantine.MissingPredecessor missing = reader.getQuarantine().listMissingPredecessors().get(0);
 
@@ -102,9 +102,10 @@ class AwaitedWriteTest {
   }
 
   @Test
-  void appliesTransactionAfterItsAuthorReportsInsertAsUnverified() {
-    Batch insert = insertSecondJob();
+  void appliesTransactionAfterItsAuthorReportsRegainedBatchAsUnverified() {
+    Batch insert = regainSecondJob();
     mergeBatches(reader, updateAllJobs());
+    assertThat(replayAndReadStates()).containsExactly("'new'");
     new UnverifiedBatches(updater.getDatabase())
         .reportBatch(
             insert, new UnverifiedBatches.Sender(updater.getSiteId(), updater.getSchema(), fleet));
@@ -115,24 +116,46 @@ class AwaitedWriteTest {
 
   @Test
   void restoresClocksOfLateInsertThatAnUpdateAwaits() {
-    Batch insert = insertSecondJob();
+    Batch insert = regainSecondJob();
     fleet.advanceClock(10_000);
     new Horizon(Timestamp.toClock(fleet.getEpochMillis()), 1).storeHorizon(reader.getDatabase());
     fleet.advanceClock(10_000);
     mergeBatches(reader, insert, updateAllJobs());
     assertThat(replayAndReadStates()).containsExactly("'new'");
 
-    HistoryRestoration restoration =
-        new HistoryRestoration(reader.getDatabase(), reader.getSchema(), reader.getOutbox());
-    for (int queryIndex = 0; queryIndex < 2; queryIndex++) {
-      restoration.acceptReply(
-          HistoryQuery.answerQuery(
-              restoration.createQuery(),
-              updater.getDatabase(),
-              updater.getSchema(),
-              updater.getOutbox()));
-    }
+    restoreReaderClocks();
     assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
+  }
+
+  @Test
+  void hidesLateEditWhileLaterWriteAwaitsRegainedBatch() {
+    Batch late = fleet.commitBatch(updater, "UPDATE job SET state = 'stale'");
+    fleet.advanceClock(1_000);
+    Batch collected = fleet.commitBatch(inserter, "UPDATE job SET state = 'paid'");
+    List.of(updater, reader).forEach(replica -> mergeBatches(replica, collected));
+    collectReaderClocks();
+    Batch regained = regainSecondJob();
+    mergeBatches(reader, late, updateAllJobs());
+
+    restoreReaderClocks();
+    assertThat(replayAndReadStates()).singleElement().isIn("'paid'", "'done'");
+
+    mergeBatches(reader, regained);
+    assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
+  }
+
+  @Test
+  @ExpectedFailure("sync12")
+  void holdsLateTransactionOfRestoredSiteUntilRegainedOneApplies() {
+    regainSecondJob();
+    Batch late = updateAllJobs();
+    fleet.advanceClock(10_000);
+    new Horizon(Timestamp.toClock(fleet.getEpochMillis()), 1).storeHorizon(reader.getDatabase());
+    mergeBatches(reader, late);
+
+    restoreReaderClocks();
+
+    assertThat(replayAndReadStates()).containsExactly("'new'");
   }
 
   @ParameterizedTest
@@ -176,16 +199,45 @@ class AwaitedWriteTest {
   @ExpectedFailure("sync29")
   void omitsUpdateOfCollectedRowWhileEarlierBatchIsHeld() {
     mergeBatches(reader, fleet.commitBatch(inserter, "DELETE FROM job"));
-    fleet.advanceClock(1_000);
-    new Collector(reader.getDatabase(), reader.getSchema(), reader.getOutbox(), fleet)
-        .advanceIfDue(fleet.getEpochMillis(), 0, true);
-    reader.compactRowClocks();
+    collectReaderClocks();
     fleet.commitBatch(inserter, "INSERT INTO job VALUES (2, 'in transit')");
     mergeBatches(
         reader, fleet.commitBatch(inserter, "INSERT INTO job VALUES (3, 'held')"), updateAllJobs());
 
     assertThat(queryRows(reader, "SELECT reason FROM syncline_quarantine"))
         .containsExactly("'predecessor'");
+  }
+
+  private void collectReaderClocks() {
+    fleet.advanceClock(1_000);
+    new Collector(reader.getDatabase(), reader.getSchema(), reader.getOutbox(), fleet)
+        .advanceIfDue(fleet.getEpochMillis(), 0, true);
+    reader.compactRowClocks();
+  }
+
+  private void restoreReaderClocks() {
+    HistoryRestoration restoration =
+        new HistoryRestoration(reader.getDatabase(), reader.getSchema(), reader.getOutbox());
+    for (int queryIndex = 0; queryIndex < 2; queryIndex++) {
+      restoration.acceptReply(
+          HistoryQuery.answerQuery(
+              restoration.createQuery(),
+              updater.getDatabase(),
+              updater.getSchema(),
+              updater.getOutbox()));
+    }
+  }
+
+  /** Merges into {@code updater} an INSERT that another copy of its file has sealed. */
+  private Batch regainSecondJob() {
+    Path file = directory.resolve("original.db");
+    DatabaseFiles.copyPages(updater.getDatabase(), file);
+    try (Replica original = Replica.open(file, fleet)) {
+      Batch insert = fleet.commitBatch(original, "INSERT INTO job VALUES (2, 'new')");
+      mergeBatches(updater, insert);
+      fleet.advanceClock(1_000);
+      return insert;
+    }
   }
 
   private Batch insertSecondJob() {

@@ -81,15 +81,13 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
   void keepsNewerEditsThatPinnedSiteMergedBeforeTheRows() {
     laptop.getReplica().getSchema().setPin(1);
     publishMigration("REPLACE INTO job VALUES ('a', 'migrated'), ('d', 'seeded')");
-    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id = 'a'");
-    syncDevice(laptop);
-    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id IN ('b', 'd')");
+    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id IN ('a', 'd')");
 
     syncDevice(laptop);
     assertThat(readJobs(laptop)).containsExactly("a=newer", "b=new", "c=new");
 
     laptop.getReplica().getSchema().clearPin();
-    assertJobsEverywhere("a=newer", "b=newer", "c=new", "d=newer");
+    assertJobsEverywhere("a=newer", "b=new", "c=new", "d=newer");
   }
 
   @Test

@@ -44,8 +44,6 @@ public final class HeldBatches {
       """
       CASE WHEN error NOT NULL AND error_cookie = ?2 THEN 'apply_error'
         WHEN required_version > ?1 THEN 'schema_version'
-        WHEN is_blocked AND substr(predecessor, 1, 5) = zeroblob(5)
-          AND hex(substr(predecessor, 1, 8)) != printf('%016X', site_id) THEN 'missing_row'
         WHEN is_blocked THEN 'predecessor' WHEN"""
           + NEEDS_HISTORY_SQL
           + " THEN 'history' ELSE 'ready' END";
@@ -70,9 +68,6 @@ public final class HeldBatches {
   /** Selects the batches whose predecessor is neither applied nor held. */
   static final String MISSING_PREDECESSORS_SQL =
       " FROM _syncline_held WHERE is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held)"
-          + " AND NOT EXISTS (SELECT 1 FROM (SELECT site_id AS author, max(max_clock) AS high FROM _syncline_held GROUP BY 1) WHERE author != site_id AND "
-          + AwaitedWrites.formatAwaitedCondition("author", "0", "high")
-          + ")"
           + " AND NOT EXISTS (SELECT 1 FROM (SELECT site_id AS author, max_clock AS high FROM _syncline_held) WHERE author = site_id AND "
           + AwaitedWrites.formatAwaitedCondition("author", "high", "high")
           + ")";

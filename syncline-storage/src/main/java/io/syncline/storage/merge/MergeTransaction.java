@@ -46,11 +46,9 @@ final class MergeTransaction {
    * @param batches each site's in chain order
    * @param blockedSiteListener receives the sites whose batch waits only for a predecessor
    */
-  List<Batch> selectApplicableBatches(
-      List<Batch> batches, WriteDependencies dependencies, Consumer<Integer> blockedSiteListener) {
+  List<Batch> selectApplicableBatches(List<Batch> batches, Consumer<Integer> blockedSiteListener) {
     return selectBatches(
         batches,
-        dependencies,
         held -> {
           BatchHeader header = held.batch().header();
           if (stores.held.holdBatch(held.batch(), held.isBlocked())) {
@@ -66,13 +64,12 @@ final class MergeTransaction {
   }
 
   /** Like {@link #selectApplicableBatches}, but only reports the batches that it would hold. */
-  List<Batch> previewSelection(
-      List<Batch> batches, WriteDependencies dependencies, Consumer<Batch> inapplicableListener) {
-    return selectBatches(batches, dependencies, held -> inapplicableListener.accept(held.batch()));
+  List<Batch> previewSelection(List<Batch> batches, Consumer<Batch> inapplicableListener) {
+    return selectBatches(batches, held -> inapplicableListener.accept(held.batch()));
   }
 
-  private List<Batch> selectBatches(
-      List<Batch> batches, WriteDependencies dependencies, Consumer<HeldBatch> holder) {
+  private List<Batch> selectBatches(List<Batch> batches, Consumer<HeldBatch> holder) {
+    WriteDependencies dependencies = new WriteDependencies(stores);
     List<Batch> applicable = new ArrayList<>(batches.size());
     // A duplicate has the same sequence, and a predecessor the one before.
     Map<Integer, Deque<Batch>> lastSelectedBySite = new HashMap<>();

@@ -70,14 +70,9 @@ public final class Merger implements AutoCloseable {
    *
    * @param streamOffsets the applied vector once all of them are applied or held
    * @param isReplay whether they come from the quarantine
-   * @param requiredClocks the result of {@link RowDependencies#findRequiredClocks}
    */
   private record Request(
-      List<Batch> batches,
-      MergeStart mergeStart,
-      Map<Long, Long> streamOffsets,
-      boolean isReplay,
-      Map<Hash, Map<Integer, Long>> requiredClocks) {
+      List<Batch> batches, MergeStart mergeStart, Map<Long, Long> streamOffsets, boolean isReplay) {
     /**
      * Passes consecutive parts, whose sizes {@code sizer} chooses. The last one has the offsets.
      */
@@ -90,8 +85,7 @@ public final class Merger implements AutoCloseable {
                 batches.subList(start, end),
                 mergeStart,
                 end == batches.size() ? streamOffsets : Map.of(),
-                isReplay,
-                requiredClocks));
+                isReplay));
         start = end;
       } while (start < batches.size());
     }
@@ -156,7 +150,7 @@ public final class Merger implements AutoCloseable {
 
   public MergeResult mergeBatches(
       List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
-    return mergeInOrder(createRequest(sortChains(batches), start, streamOffsets, false));
+    return mergeInOrder(new Request(sortChains(batches), start, streamOffsets, false));
   }
 
   public MergeResult replayBatches() {
@@ -168,29 +162,9 @@ public final class Merger implements AutoCloseable {
       result =
           batches.isEmpty()
               ? new MergeResult()
-              : mergeInOrder(createRequest(batches, start, Map.of(), true));
+              : mergeInOrder(new Request(batches, start, Map.of(), true));
     } while (hasBlockedBatch && !result.hasProgress());
     return result;
-  }
-
-  private Request createRequest(
-      List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets, boolean isReplay) {
-    Map<Hash, Map<Integer, Long>> requiredClocks =
-        stores.database.callInSnapshot(
-            () -> new RowDependencies(stores, batches).findRequiredClocks());
-    // A batch is later than those that its author had merged.
-    List<Batch> ordered =
-        requiredClocks.isEmpty()
-            ? batches
-            : sortChains(
-                batches.stream()
-                    .sorted(Comparator.comparingLong(batch -> batch.header().maxClock()))
-                    .toList());
-    return new Request(ordered, start, streamOffsets, isReplay, requiredClocks);
-  }
-
-  private WriteDependencies trackDependencies(Request request) {
-    return new WriteDependencies(stores, request.requiredClocks());
   }
 
   public boolean compactRowClocks() {
@@ -270,12 +244,10 @@ public final class Merger implements AutoCloseable {
               : stores.database.callInSnapshot(
                   () ->
                       new MergeTransaction(stores)
-                          .previewSelection(
-                              request.batches(), trackDependencies(request), inapplicable::add));
+                          .previewSelection(request.batches(), inapplicable::add));
       if (!inapplicable.isEmpty()) {
         mergeWithSql(
-            new Request(
-                inapplicable, request.mergeStart(), Map.of(), false, request.requiredClocks()),
+            new Request(inapplicable, request.mergeStart(), Map.of(), false),
             "the edits cannot apply yet",
             result);
       }
@@ -491,9 +463,8 @@ public final class Merger implements AutoCloseable {
   private List<Batch> selectBatches(Request request, MergeTransaction transaction) {
     trackSchemaVersion();
     return request.isReplay()
-        ? selectStillHeld(request.batches(), trackDependencies(request))
-        : transaction.selectApplicableBatches(
-            request.batches(), trackDependencies(request), liveSiteIds::add);
+        ? selectStillHeld(request)
+        : transaction.selectApplicableBatches(request.batches(), liveSiteIds::add);
   }
 
   private void recordWriter(MergeTransaction transaction, WriterChoice choice) {
@@ -504,14 +475,17 @@ public final class Merger implements AutoCloseable {
   }
 
   /** Another process may have replayed a batch, and a predecessor may have failed since. */
-  private List<Batch> selectStillHeld(List<Batch> batches, WriteDependencies dependencies) {
+  private List<Batch> selectStillHeld(Request request) {
+    WriteDependencies dependencies = new WriteDependencies(stores);
+    boolean isIndivisible = isIndivisible(request);
     Set<Hash> selectedHashes = new HashSet<>();
     List<Batch> selected = new ArrayList<>();
-    for (Batch batch : batches) {
+    for (Batch batch : request.batches()) {
       if (stores.held.isHeldWithHistory(batch.hash())
           && (selectedHashes.contains(batch.header().predecessor())
               || stores.applied.isPredecessorApplied(batch.header()))) {
-        Timestamp awaitedTime = dependencies.trySelectBatch(batch);
+        // HistoryRestoration assumes that every chained batch applies with the late ones.
+        Timestamp awaitedTime = isIndivisible ? null : dependencies.trySelectBatch(batch);
         if (awaitedTime != null) {
           stores.awaited.awaitWrite(batch.hash(), awaitedTime);
           hasBlockedBatch = true;

@@ -7,7 +7,6 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.wal.WriteScheduler;
 import java.util.List;
-import java.util.Map;
 
 /** Merges a migration's residual batches on the connection that runs the migration. */
 public final class ResidualMerger {
@@ -26,14 +25,11 @@ public final class ResidualMerger {
    */
   public MergeResult mergeBatches(List<Batch> batches) {
     MergeConnection connection = MergeConnection.joinTransaction(database);
-    MergeStores stores = new MergeStores(connection, settings, null);
-    MergeTransaction transaction = new MergeTransaction(stores);
+    MergeTransaction transaction =
+        new MergeTransaction(new MergeStores(connection, settings, null));
     VersionDependentIndexes.runIgnoringMissingEntries(
         database,
-        () ->
-            transaction.applyBatches(
-                transaction.selectApplicableBatches(
-                    batches, new WriteDependencies(stores, Map.of()), siteId -> {})));
+        () -> transaction.applyBatches(transaction.selectApplicableBatches(batches, siteId -> {})));
     connection.checkTriggersHidden();
     SchemaTable.reloadSchema(database);
     return transaction.getResult();

@@ -15,7 +15,6 @@ import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** Makes the tables show unsealed edits that were carried over from another file of the site. */
@@ -135,8 +134,6 @@ public final class UnsentWork {
     MergeTransaction transaction = new MergeTransaction(stores);
     transaction.applyBatches(
         transaction.selectApplicableBatches(
-            sealedBatches.listBatches(headSequence, Integer.MAX_VALUE),
-            new WriteDependencies(stores, Map.of()),
-            siteId -> {}));
+            sealedBatches.listBatches(headSequence, Integer.MAX_VALUE), siteId -> {}));
   }
 }
