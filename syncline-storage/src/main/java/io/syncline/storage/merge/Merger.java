@@ -48,7 +48,6 @@ public final class Merger implements AutoCloseable {
   private static final long MAX_REPLAY_EDIT_COUNT = 500_000;
 
   private static final int EDITS_PER_FRAME = 3;
-  private static final String INDIVISIBLE_REASON = "the late edits are too many for one plan";
 
   private final MergeStores stores;
   private final WriteScheduler scheduler;
@@ -206,12 +205,7 @@ public final class Merger implements AutoCloseable {
   private MergeResult mergeInOrder(Request request) {
     MergeResult result = new MergeResult();
     try {
-      if (PlanMemory.countFittingBatches(request.batches()) < request.batches().size()
-          && isIndivisible(request)) {
-        mergeWithSql(request, INDIVISIBLE_REASON, result);
-      } else {
-        request.forEachPart(PlanMemory::countFittingBatches, part -> mergePart(part, result));
-      }
+      request.forEachPart(PlanMemory::countFittingBatches, part -> mergePart(part, result));
     } catch (MergeStart.OutdatedException e) {
       LOGGER.debug("the replica was replaced or restored during a merge", e);
     }
@@ -225,11 +219,7 @@ public final class Merger implements AutoCloseable {
           .or(() -> tryPageWriter(part, result))
           .ifPresent(reason -> mergeWithSql(part, reason, result));
     } catch (PlanTooLargeException | PlanMemory.TooManyRowsException e) {
-      if (isIndivisible(part)) {
-        mergeWithSql(part, INDIVISIBLE_REASON, result);
-      } else {
-        part.forEachHalf(half -> mergePart(half, result));
-      }
+      part.forEachHalf(half -> mergePart(half, result));
     }
   }
 
@@ -337,21 +327,16 @@ public final class Merger implements AutoCloseable {
     heads.addAll(stores.held.listReadyBatches(schemaVersion));
     List<Batch> batches = new ArrayList<>();
     long remainingEditCount = Math.min(MAX_REPLAY_EDIT_COUNT, getMaxEditCount());
-    Horizon horizon = Horizon.readHorizon(stores.database);
     Set<Hash> selectedHashes = new HashSet<>();
-    boolean isIndivisible = false;
-    while (!heads.isEmpty()) {
+    while (!heads.isEmpty() && batches.size() < MAX_REPLAY_BATCH_COUNT) {
       Batch batch = heads.remove();
       if (!selectedHashes.add(batch.hash())) {
         continue;
       }
       remainingEditCount -= batch.header().editCount();
-      if (!isIndivisible
-          && !batches.isEmpty()
-          && (remainingEditCount < 0 || batches.size() >= MAX_REPLAY_BATCH_COUNT)) {
+      if (remainingEditCount < 0 && !batches.isEmpty()) {
         break;
       }
-      isIndivisible |= horizon.excludesBatch(batch);
       batches.add(batch);
       heads.addAll(stores.held.listSuccessors(batch, schemaVersion));
       heads.addAll(stores.awaited.listDependents(batch, schemaVersion));
