@@ -37,6 +37,7 @@ final class KeyChangeReplay {
   /** The copied columns that cover the old or the new key; empty if there are none. */
   private final List<CopiedColumn> matchColumns;
 
+  private final boolean matchesOldKey;
   private boolean hasChangedRows;
 
   /** Copies the rows of {@code previous}, which {@code table} is about to replace. */
@@ -62,7 +63,8 @@ final class KeyChangeReplay {
             .flatMap(
                 key -> copiedColumns.stream().filter(column -> column.name().equals(key.name())))
             .toList();
-    if (oldKey.size() == previous.getKeyColumns().size()) {
+    matchesOldKey = oldKey.size() == previous.getKeyColumns().size();
+    if (matchesOldKey) {
       matchColumns = oldKey;
     } else {
       matchColumns = newKey.size() == table.getKeyColumns().size() ? newKey : List.of();
@@ -107,6 +109,11 @@ final class KeyChangeReplay {
             || copiedColumns.contains(
                 new CopiedColumn(
                     table.getName(), info.key().get(0).name(), previousInfo.key().get(0).name())));
+  }
+
+  /** Returns whether rows are matched by the old key, which an UPDATE edit cannot change. */
+  boolean matchesOldKey() {
+    return matchesOldKey;
   }
 
   void dropOldRows() {

@@ -3,14 +3,20 @@ package io.syncline.storage.schema;
 import static io.syncline.core.sql.SqlText.isSameName;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
+import io.syncline.storage.outbox.OutboxEditor;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.step.CopiedColumn;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the local triggers of a table for a {@link KeyChangeReplay}, and runs it. */
@@ -18,6 +24,8 @@ final class ReplacedTableTriggers {
   private final Database database;
   private final String tableName;
   private final List<SchemaObject> previousTriggers;
+
+  private final List<SqlStatement> statements;
 
   /** The steps from the creation of the new table on. */
   private final List<SqlStatement> laterStatements;
@@ -27,16 +35,17 @@ final class ReplacedTableTriggers {
 
   private final @Nullable KeyChangeReplay replay;
 
+  /** Whether the new table can lack an old row that no site deleted. */
+  private final boolean hasLateRows;
+
   /** Call before {@code migration} replaces {@code tableName}. */
   ReplacedTableTriggers(
       Database database, Catalog previous, Migration migration, String tableName) {
     this.database = database;
     this.tableName = tableName;
+    statements = migration.getSteps().stream().map(step -> SqlStatement.parse(step.sql())).toList();
     laterStatements =
-        migration.getSteps().stream()
-            .map(step -> SqlStatement.parse(step.sql()))
-            .dropWhile(statement -> !createsTable(statement, tableName))
-            .toList();
+        statements.stream().dropWhile(statement -> !createsTable(statement, tableName)).toList();
     mergeTriggers =
         migration.getResidualEffects().batches().isEmpty()
             ? List.of()
@@ -57,6 +66,41 @@ final class ReplacedTableTriggers {
                 previous.findLiveTable(tableName).orElseThrow(),
                 migration.getCatalog().findLiveTable(tableName).orElseThrow(),
                 CopiedColumn.readColumns(database, migration, tableName));
+    hasLateRows =
+        replay != null
+            && containsLateRow(
+                previous,
+                previous.findLiveTable(tableName).orElseThrow(),
+                migration.getResidualEffects(),
+                !replay.matchesOldKey());
+  }
+
+  private boolean containsLateRow(
+      Catalog catalog, Table table, ResidualEffects effects, boolean includesUpdates) {
+    Predicate<@Nullable Timestamp> isLate =
+        time -> time != null && effects.isLate(time.siteId(), time.clock());
+    boolean[] isFound = new boolean[1];
+    new RowClocks(database)
+        .forEachClock(
+            table,
+            row ->
+                isFound[0] |=
+                    row.isVisible()
+                        && (isLate.test(row.insertTime())
+                            || (includesUpdates
+                                && row.cells().stream()
+                                    .anyMatch(cell -> isLate.test(cell.timestamp())))));
+    new OutboxEditor(database, catalog)
+        .forEachWrite(
+            0,
+            Long.MAX_VALUE,
+            write ->
+                isFound[0] |=
+                    write.table().getId() == table.getId()
+                        && (write.operation() == OutboxEditor.Operation.INSERT
+                            || (includesUpdates
+                                && write.operation() == OutboxEditor.Operation.UPDATE)));
+    return isFound[0];
   }
 
   /** Call after the migration. Returns the triggers that could not fire. */
@@ -80,8 +124,10 @@ final class ReplacedTableTriggers {
                 .anyMatch(
                     name ->
                         !isSearchIndex(name)
-                            && (isRefilled(name) || !listWritingStatements(name).isEmpty()));
-        (isRecomputed ? skippedTriggers : selectedTriggers).add(trigger);
+                            && (isRefilled(name)
+                                || !listWritingStatements(statements, name).isEmpty()));
+        boolean canDeleteLocalData = hasLateRows && trigger.hasTriggerEvent("DELETE");
+        (isRecomputed || canDeleteLocalData ? skippedTriggers : selectedTriggers).add(trigger);
       }
     }
     boolean hasFired = replay.tryFireTriggers(selectedTriggers);
@@ -110,7 +156,7 @@ final class ReplacedTableTriggers {
   private boolean isRefilled(String name) {
     return isSearchIndex(name)
         || mergeTriggers.stream().anyMatch(trigger -> writesTable(trigger, name))
-        || listWritingStatements(name).stream()
+        || listWritingStatements(laterStatements, name).stream()
             .anyMatch(
                 statement ->
                     statement.containsName(tableName)
@@ -124,9 +170,9 @@ final class ReplacedTableTriggers {
         .isPresent();
   }
 
-  /** Returns the later steps that create or write the table {@code name}. */
-  private List<SqlStatement> listWritingStatements(String name) {
-    return laterStatements.stream()
+  /** Returns the {@code steps} that create or write the table {@code name}. */
+  private static List<SqlStatement> listWritingStatements(List<SqlStatement> steps, String name) {
+    return steps.stream()
         .filter(
             statement ->
                 createsTable(statement, name)

@@ -61,13 +61,13 @@ class DataStatementTest extends TwoSiteTest {
         INSERT INTO tag(id, a) VALUES (1, 'x'), (2, 'x'), (3, 'a'), (4, 'b');
         CREATE UNIQUE INDEX tag_a ON tag(a); INSERT OR IGNORE INTO tag(id, a) VALUES (5, 'a')""");
     migrateBothSites(
-        "REPLACE INTO tag(id, a) VALUES (6, 'b'); UPDATE tag SET a = upper(a); INSERT INTO tag(id, a) VALUES (7, 'X') ON CONFLICT DO NOTHING");
+        "REPLACE INTO tag SELECT * FROM tag; REPLACE INTO tag(id, a) VALUES (1, 'x'); UPDATE tag SET a = upper(a); INSERT INTO tag(id, a) VALUES (7, 'X') ON CONFLICT DO NOTHING");
     assertThatThrownBy(() -> migrateBothSites("INSERT INTO tag(id, a) VALUES (8, 'A')"))
         .hasMessageContaining("UNIQUE");
     migrateBothSites(
         "DROP INDEX tag_a; CREATE INDEX tag_a ON tag(a); INSERT INTO tag(id, a) VALUES (9, 'A')");
     assertThat(device.queryRows("SELECT id FROM tag ORDER BY id"))
-        .containsExactly("1", "2", "3", "6", "9");
+        .containsExactly("1", "2", "3", "4", "9");
   }
 
   @Test

@@ -23,6 +23,7 @@ final class LocalStatements {
   private final TransformTriggers transformTriggers;
   private final LocalDataFlow dataFlow;
   private final ResidualMergeOrder mergeOrder;
+  private final RepeatedConversionCheck conversionCheck;
   private boolean isLeading = true;
   private OptionalInt residualIndex = OptionalInt.empty();
 
@@ -36,6 +37,7 @@ final class LocalStatements {
     this.diagnostics = diagnostics;
     transformTriggers = new TransformTriggers(draft, trailingEntries);
     mergeOrder = new ResidualMergeOrder(draft, transformTriggers, rebuiltObjects);
+    conversionCheck = new RepeatedConversionCheck(transformTriggers, rebuiltObjects, diagnostics);
   }
 
   TransformTriggers getTransformTriggers() {
@@ -64,6 +66,7 @@ final class LocalStatements {
   /** Call after the last statement, and before the methods that return results. */
   void finishScript(List<TableSuccession.Successor> successors) {
     transformTriggers.checkUpdateCoverage(diagnostics);
+    successors.forEach(conversionCheck::checkTable);
     if (residualIndex.isPresent()) {
       residualIndex =
           OptionalInt.of(
@@ -81,6 +84,7 @@ final class LocalStatements {
         : writesLocalTable(statement)) {
       (isLeading ? leadingEntries : trailingEntries).add(entry);
       dataFlow.traceLocalStatement(statement, !isLeading);
+      conversionCheck.traceLocalStatement(statement, !isLeading);
       if (!isLeading) {
         mergeOrder.traceLocalStatement(statement, trailingEntries.size() - 1);
       }

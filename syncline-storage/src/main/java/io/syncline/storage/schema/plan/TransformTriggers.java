@@ -191,6 +191,26 @@ final class TransformTriggers {
             || usesTrailingTable(object));
   }
 
+  /** Returns the traced triggers that exist while a site transforms the table {@code originId}. */
+  Stream<SchemaObject> streamActiveTriggers(int originId) {
+    Collection<SchemaObject> firedTriggers = listTriggers();
+    return versionsByName.values().stream()
+        .flatMap(List::stream)
+        .filter(version -> version.originId == originId)
+        .filter(
+            version ->
+                firedTriggers.contains(version.trigger)
+                    || (!version.isDropped && isRetained(version.trigger)))
+        .map(version -> version.trigger);
+  }
+
+  private boolean isRetained(SchemaObject trigger) {
+    TriggerVersion first = getVersions(trigger).get(0);
+    return !first.isCreatedByFile
+        && first.trigger.hasSameDefinition(trigger.sql())
+        && !isSuspended(trigger);
+  }
+
   private List<TableWrite> listMissedWrites(SchemaObject trigger) {
     List<TriggerVersion> versions = getVersions(trigger);
     return writes.stream()

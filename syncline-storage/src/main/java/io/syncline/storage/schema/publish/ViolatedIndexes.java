@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 /**
  * The UNIQUE indexes of a {@link PlainScriptRun} that are plain because merges have left
  * duplicates. They are declared unique during INSERT statements, so that SQLite checks the new
- * rows. An UPDATE would also reject or replace the existing duplicates.
+ * rows. An UPDATE would also reject or replace the existing duplicates, and a REPLACE that rewrites
+ * one would delete the others.
  */
 final class ViolatedIndexes {
   private final Database database;
@@ -52,6 +53,7 @@ final class ViolatedIndexes {
   private static boolean isInsert(SqlStatement statement) {
     return statement.getKind() == StatementKind.DATA_CHANGE
         && statement.containsSequence("INTO")
+        && !statement.containsSequence("REPLACE", "INTO")
         && !statement.containsSequence("SET");
   }
 }
