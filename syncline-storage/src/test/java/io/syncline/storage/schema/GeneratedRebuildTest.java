@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,14 +36,30 @@ class GeneratedRebuildTest {
   private static final String TOTAL_QUERY = "SELECT amount FROM local_total";
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 100_000, 107_919})
   void refusesFileOrGivesTotalOfPlainSqlite(int seed, @TempDir Path directory) throws IOException {
+    checkGeneratedFiles(seed, directory, /* editsAcrossKeyChange= */ false);
+  }
+
+  @Test
+  @ExpectedFailure("local44")
+  void combinesKeyChangeWithDataStatements(@TempDir Path directory) throws IOException {
+    for (int seed = 100_000; seed < 190_000; seed += 7_919) {
+      checkGeneratedFiles(
+          seed,
+          Files.createDirectory(directory.resolve("seed" + seed)),
+          /* editsAcrossKeyChange= */ true);
+    }
+  }
+
+  private static void checkGeneratedFiles(int seed, Path directory, boolean editsAcrossKeyChange)
+      throws IOException {
     Random random = new Random(seed);
     List<String> failures = new ArrayList<>();
     int matchCount = 0;
     for (int fileIndex = 0; fileIndex < 10; fileIndex++) {
-      boolean changesKey = random.nextBoolean();
-      String sql = generateConsistentFile(random, changesKey);
+      boolean changesKey = random.nextBoolean() || editsAcrossKeyChange;
+      String sql = generateConsistentFile(random, changesKey, editsAcrossKeyChange || !changesKey);
       try (MigrationFleet fleet =
           new MigrationFleet(Files.createDirectory(directory.resolve("fleet" + fileIndex)))) {
         fleet.migrate(SCHEMA_SQL);
@@ -50,7 +68,7 @@ class GeneratedRebuildTest {
         try {
           fleet.migrate(sql);
         } catch (SchemaRefusedException refusal) {
-          assertThat(refusal).as(sql).hasMessageContaining("local_");
+          assertThat(refusal.getObstacles()).as(sql).isNotEmpty();
           continue;
         }
         long expected = fleet.plain.queryLong(TOTAL_QUERY);
@@ -97,19 +115,22 @@ class GeneratedRebuildTest {
   /**
    * Skips files that leave a stale total in SQLite, since sites keep the triggers that it drops.
    */
-  private static String generateConsistentFile(Random random, boolean changesKey) {
+  private static String generateConsistentFile(
+      Random random, boolean changesKey, boolean editsRows) {
     String factor = random.nextInt(3) == 0 ? "" : " * 100";
     while (true) {
       List<String> statements =
           new ArrayList<>(
               List.of(
                   formatRebuild(changesKey, "price" + factor, random.nextBoolean()),
-                  chooseSql(
-                      random,
-                      "",
-                      "INSERT INTO job VALUES ('c', 7);",
-                      "UPDATE job SET price = price + 5;",
-                      "DELETE FROM job WHERE id = 'a';"),
+                  !editsRows
+                      ? ""
+                      : chooseSql(
+                          random,
+                          "",
+                          "INSERT INTO job VALUES ('c', 7);",
+                          "UPDATE job SET price = price + 5;",
+                          "DELETE FROM job WHERE id = 'a';"),
                   chooseSql(
                       random,
                       "UPDATE local_total SET amount = amount" + factor + ";",

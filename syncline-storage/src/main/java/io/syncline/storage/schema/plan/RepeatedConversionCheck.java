@@ -53,8 +53,8 @@ final class RepeatedConversionCheck {
   }
 
   void checkTable(TableSuccession.Successor successor) {
-    Table previous = successor.previous();
     TableLineage table = successor.lineage();
+    Table previous = table.getOrigin();
     if (previous == null || table.isOriginal()) {
       return;
     }
@@ -68,6 +68,18 @@ final class RepeatedConversionCheck {
       }
     }
     for (String localName : localNames) {
+      if (triggers.canWriteThroughTrigger(previous.getId(), localName)) {
+        diagnostics.setLocation("table " + localName);
+        diagnostics.addObstacle(
+            Text.format(
+                "the file writes it, and both edits and rebuilds %s, whose triggers also write it",
+                table.getName()),
+            "split the file between the data statements and the rebuild, or clear and refill the table at its end");
+        continue;
+      }
+      if (successor.previous() == null) {
+        continue; // After a key change, sites report such a trigger instead of firing it.
+      }
       Stream.concat(
               rebuiltObjects.listKeptTriggers(previous, localName).stream(),
               triggers.streamActiveTriggers(previous.getId()))

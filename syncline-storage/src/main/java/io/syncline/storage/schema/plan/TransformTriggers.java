@@ -204,11 +204,26 @@ final class TransformTriggers {
         .map(version -> version.trigger);
   }
 
+  /**
+   * Returns whether a data statement on {@code originId}, other than a copy, can write {@code
+   * localName} by a trigger.
+   */
+  boolean canWriteThroughTrigger(int originId, String localName) {
+    return versionsByName.values().stream()
+        .flatMap(List::stream)
+        .filter(version -> version.originId == originId && version.writesTable(localName))
+        .anyMatch(
+            version ->
+                writes.stream()
+                    .anyMatch(
+                        write ->
+                            version.matchesWrite(write)
+                                && (!write.isCopy() || !write.assignedColumns().isEmpty())));
+  }
+
   private boolean isRetained(SchemaObject trigger) {
     TriggerVersion first = getVersions(trigger).get(0);
-    return !first.isCreatedByFile
-        && first.trigger.hasSameDefinition(trigger.sql())
-        && !isSuspended(trigger);
+    return !first.isCreatedByFile && !isSuspended(trigger);
   }
 
   private List<TableWrite> listMissedWrites(SchemaObject trigger) {
