@@ -38,7 +38,7 @@ class GeneratedRebuildTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 100_000, 107_919})
   void refusesFileOrGivesTotalOfPlainSqlite(int seed, @TempDir Path directory) throws IOException {
-    checkGeneratedFiles(seed, directory, /* editsAcrossKeyChange= */ false);
+    checkGeneratedFiles(seed, directory, /* usesRowsAcrossKeyChange= */ false);
   }
 
   @Test
@@ -48,18 +48,19 @@ class GeneratedRebuildTest {
       checkGeneratedFiles(
           seed,
           Files.createDirectory(directory.resolve("seed" + seed)),
-          /* editsAcrossKeyChange= */ true);
+          /* usesRowsAcrossKeyChange= */ true);
     }
   }
 
-  private static void checkGeneratedFiles(int seed, Path directory, boolean editsAcrossKeyChange)
+  private static void checkGeneratedFiles(int seed, Path directory, boolean usesRowsAcrossKeyChange)
       throws IOException {
     Random random = new Random(seed);
     List<String> failures = new ArrayList<>();
     int matchCount = 0;
     for (int fileIndex = 0; fileIndex < 10; fileIndex++) {
-      boolean changesKey = random.nextBoolean() || editsAcrossKeyChange;
-      String sql = generateConsistentFile(random, changesKey, editsAcrossKeyChange || !changesKey);
+      boolean changesKey = random.nextBoolean() || usesRowsAcrossKeyChange;
+      String sql =
+          generateConsistentFile(random, changesKey, usesRowsAcrossKeyChange || !changesKey);
       try (MigrationFleet fleet =
           new MigrationFleet(Files.createDirectory(directory.resolve("fleet" + fileIndex)))) {
         fleet.migrate(SCHEMA_SQL);
@@ -116,14 +117,14 @@ class GeneratedRebuildTest {
    * Skips files that leave a stale total in SQLite, since sites keep the triggers that it drops.
    */
   private static String generateConsistentFile(
-      Random random, boolean changesKey, boolean editsRows) {
+      Random random, boolean changesKey, boolean usesRows) {
     String factor = random.nextInt(3) == 0 ? "" : " * 100";
     while (true) {
       List<String> statements =
           new ArrayList<>(
               List.of(
                   formatRebuild(changesKey, "price" + factor, random.nextBoolean()),
-                  !editsRows
+                  !usesRows
                       ? ""
                       : chooseSql(
                           random,
@@ -143,6 +144,9 @@ class GeneratedRebuildTest {
                   chooseSql(random, "", "", DROP_SQL)));
       Collections.shuffle(statements, random);
       String sql = String.join("", statements);
+      if (!usesRows && sql.substring(0, sql.indexOf("CREATE TABLE")).contains("sum(price)")) {
+        continue; // combinesKeyChangeWithDataStatements covers a read before a key change.
+      }
       try (Database plain = Database.createInMemory()) {
         plain.executeScript(SCHEMA_SQL + ROW_SQL + sql);
         if (plain.queryLong(TOTAL_QUERY) == plain.queryLong("SELECT sum(price) FROM job")) {
