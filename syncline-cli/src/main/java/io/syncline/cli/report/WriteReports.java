@@ -2,6 +2,7 @@ package io.syncline.cli.report;
 
 import io.syncline.cli.output.Report;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
@@ -14,8 +15,10 @@ import io.syncline.storage.report.WriteHistory;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** Describes what became of the writes in a depot's retained log. */
@@ -39,16 +42,16 @@ public final class WriteReports {
                     table,
                     key,
                     consumer -> {
-                      forEachResidualBatch(table, consumer);
+                      forEachResidualBatch(tableId -> tableId == table.getId(), consumer);
                       forEachRetainedBatch(consumer);
                     }));
   }
 
-  private void forEachResidualBatch(Table table, Consumer<Batch> consumer) {
+  private void forEachResidualBatch(IntPredicate tableIdFilter, Consumer<Batch> consumer) {
     replica.getSchema().getMigrations().stream()
         .limit(replica.getSchema().getVersion())
         .flatMap(migration -> migration.getResidualEffects().batches().stream())
-        .filter(batch -> batch.tableId() == table.getId())
+        .filter(batch -> tableIdFilter.test(batch.tableId()))
         .forEach(
             batch -> consumer.accept(batch.openBatch(site.getControlStore()::findResidualBlock)));
   }
@@ -62,9 +65,17 @@ public final class WriteReports {
   }
 
   public List<Report> listLostWrites(String siteName) {
-    List<Integer> siteIds = names.listSiteIds(siteName);
-    return describeWrites(
-        () -> replica.getWriteHistory().listLostWrites(siteIds, this::forEachRetainedBatch));
+    List<Integer> siteIds = new ArrayList<>(names.listSiteIds(siteName));
+    boolean isHeadquarters = siteIds.contains(Migration.AUTHOR_SITE_ID);
+    if (isHeadquarters) {
+      siteIds.add(Migration.RESIDUAL_SITE_ID);
+    }
+    Consumer<Consumer<Batch>> batches =
+        consumer -> {
+          forEachResidualBatch(tableId -> isHeadquarters, consumer);
+          forEachRetainedBatch(consumer);
+        };
+    return describeWrites(() -> replica.getWriteHistory().listLostWrites(siteIds, batches));
   }
 
   /** Returns a view that reads each write when it is printed, while the replica is open. */

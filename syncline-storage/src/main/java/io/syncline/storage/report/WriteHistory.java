@@ -2,6 +2,7 @@ package io.syncline.storage.report;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.Section;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.IgnoredWrites;
 import io.syncline.core.row.RowKey;
@@ -97,10 +98,12 @@ public final class WriteHistory {
 
   private void forEachLostWrite(
       int siteId, Consumer<Consumer<Batch>> batches, Consumer<Write> consumer) {
+    int authorSiteId = siteId == Migration.RESIDUAL_SITE_ID ? Migration.AUTHOR_SITE_ID : siteId;
     Consumer<Write> collector =
         write -> {
           Timestamp winner = write.winnerTimestamp();
-          if (write.outcome() == Outcome.DROPPED || (winner != null && winner.siteId() != siteId)) {
+          if (write.outcome() == Outcome.DROPPED
+              || (winner != null && winner.siteId() != siteId && winner.siteId() != authorSiteId)) {
             consumer.accept(write);
           }
         };
