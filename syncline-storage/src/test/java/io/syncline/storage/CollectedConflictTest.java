@@ -265,6 +265,27 @@ class CollectedConflictTest {
   }
 
   @Test
+  void omitsTrackedWritesFromTheList() {
+    deliverAndCollect();
+    mergeBatches(ana, fleet.commitBatch(ben, UPDATE_SQL));
+
+    assertThat(queryRows(ana, "SELECT kind FROM _syncline_conflict")).containsExactly("'tracked'");
+    assertThat(
+            new Conflicts(ana.getDatabase())
+                .listConflicts(ana.getSchema().getCatalog(), ana.getSiteId(), 10))
+        .isEmpty();
+  }
+
+  @Test
+  void collectsOwnTombstoneAfterTheDepotHistory() {
+    fleet.commitBatch(ana, DELETE_SQL);
+
+    collectClocksAfter(ana, 411);
+
+    assertClockIsCollected(ana);
+  }
+
+  @Test
   void listsDeleteThatLosesAfterAYear() {
     fleet.commitBatch(ana, DELETE_SQL);
     collectClocksAfter(ana, 365);

@@ -269,10 +269,16 @@ final class ConflictRules {
     }
     // The author of an INSERT OR REPLACE has no clock that shows whether an adopted row existed.
     boolean isNewRow =
-        isMissingRow
+        (isMissingRow || (isSnapshot && isInsertOfMissingRow(winner)))
             && !isTimeZero(cell.replacedTime())
             && states.stream().noneMatch(state -> Timestamp.ZERO.equals(state.insertTime()));
     return isNewRow || cell.columnId() == INSERT_COLUMN_ID ? Kind.DUPLICATE_KEY : Kind.OVERWRITTEN;
+  }
+
+  /** Reads the INSERT's replaced time, because {@link ReplacedTimes} can raise that of a cell. */
+  private static boolean isInsertOfMissingRow(LaterWrite winner) {
+    return winner.time.equals(winner.state.insertTime())
+        && ReplacedTime.isMissingRow(winner.state.insertReplacedTime());
   }
 
   private static boolean isReceivedInvisibly(Cell cell, LaterWrite winner) {

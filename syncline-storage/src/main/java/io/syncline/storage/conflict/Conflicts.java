@@ -93,7 +93,8 @@ public final class Conflicts {
         """
         SELECT kind, winner_clock, winner_site_id, clock, table_name, row_key, column_name, value,
           table_id
-        FROM _syncline_conflict ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?""",
+        FROM _syncline_conflict WHERE kind != 'tracked'
+        ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?""",
         row ->
             consumer.accept(
                 new Conflict(

@@ -32,6 +32,19 @@ public final class RestoredEdits {
   }
 
   /**
+   * Excludes the writes of the replaced file {@code previous} from those of the original, if it was
+   * itself restored at {@code startMillis} without this backup's edits.
+   */
+  public void excludeReplacedFile(Database previous, long startMillis) {
+    long lastEditMillis = metadata.getLong(LAST_EDIT_MILLIS);
+    if (new Metadata(previous).getLong(LAST_EDIT_MILLIS) < lastEditMillis
+        && lastEditMillis < startMillis
+        && startMillis < metadata.getLong(RESTORE_MILLIS)) {
+      metadata.setValue(RESTORE_MILLIS, startMillis);
+    }
+  }
+
+  /**
    * Returns whether the backup had the write at {@code writeTime}, and its original wrote at {@code
    * editTime}.
    */

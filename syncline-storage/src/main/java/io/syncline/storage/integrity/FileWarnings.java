@@ -54,6 +54,11 @@ public final class FileWarnings {
     database.execute("DELETE FROM _syncline_meta WHERE name GLOB ? || '*'", OVERSIZED_EDIT_PREFIX);
   }
 
+  /** Returns the time given to {@link #recordNewCopy} or {@link #expectEditsOfCopy}, or 0. */
+  public static long getCopyStartMillis(Database database) {
+    return new Metadata(database).getLong(COPY_START_MILLIS);
+  }
+
   /** Records that a copy of the file seals the edits up to {@code nowMillis}, and is no clone. */
   public static void expectEditsOfCopy(Database database, long nowMillis) {
     new Metadata(database).setValue(COPY_START_MILLIS, nowMillis);

@@ -8,6 +8,7 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,6 +20,10 @@ import java.util.function.BiConsumer;
  * Horizon} does not exclude has the same effect on that row as on the original.
  */
 final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWriter> {
+
+  /** The site's own tombstone outlasts the horizon by the default history of a depot. */
+  private static final long OWN_TOMBSTONE_CLOCKS =
+      Timestamp.toClock(Duration.ofDays(400).toMillis());
 
   private final Table table;
   private final Horizon horizon;
@@ -80,12 +85,16 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
         && (clock.isVisible() || clock.cells().isEmpty());
   }
 
-  /** Such a write or DELETE can lose to an edit of any age, and must then be listed. */
+  /**
+   * Such a write or DELETE can lose to an edit of a site that was offline, and must then be listed.
+   */
   private boolean showsOwnWrite(RowState clock) {
     Timestamp deleteTime = clock.deleteTime();
     return clock.isVisible()
         ? clock.hasAuthor(siteId)
-        : deleteTime != null && deleteTime.siteId() == siteId;
+        : deleteTime != null
+            && deleteTime.siteId() == siteId
+            && deleteTime.clock() >= horizon.clock() - OWN_TOMBSTONE_CLOCKS;
   }
 
   private boolean isCollected(RowState clock) {

@@ -8,6 +8,8 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.capture.KeyCounters;
+import io.syncline.storage.conflict.RestoredEdits;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.merge.UnsentWork;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.Outbox;
@@ -175,6 +177,15 @@ public final class ReplicaSalvage {
   }
 
   private void copyEditsIntoBackup() {
+    Database database = target.getDatabase();
+    SalvageReport.tryStep(
+        () ->
+            database.runInTransaction(
+                () ->
+                    new RestoredEdits(database)
+                        .excludeReplacedFile(
+                            copy.getDatabase(),
+                            FileWarnings.getCopyStartMillis(copy.getDatabase()))));
     new OutboxRecovery(copy, report).recoverEdits(null);
     if (copy.replica().getOutbox().isEmpty()
         && !copy.isAnyDamaged("_syncline_sealed")
