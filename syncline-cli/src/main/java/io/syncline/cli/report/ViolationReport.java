@@ -21,7 +21,7 @@ public record ViolationReport(List<Violation> violations, long totalCount) {
     Violations violations = new Violations(replica.getDatabase(), replica.getSchema().getCatalog());
     List<Violation> found = violations.listViolations(limit);
     return new ViolationReport(
-        found, found.size() < limit ? found.size() : violations.countViolations());
+        found, found.isEmpty() && limit > 0 ? 0 : violations.countViolations());
   }
 
   /** Describes each listed row with its key and values. */

@@ -71,26 +71,31 @@ public record DeferredEdits(Path directory, int schemaVersion, long schemaHash) 
       throws IOException {
     Path marker = directory.resolve(MARKER_NAME);
     if (Files.exists(marker)) {
-      Database database = target.getDatabase();
-      Clock clock = target.getSchema().getClock();
-      SalvageReport report = new SalvageReport();
-      try (ReadableCopy copy =
-          ReadableCopy.createCopy(
-              directory.resolve(database.getFile().getFileName()),
-              scratchDirectory.resolve("readable.db"),
-              target)) {
-        new OutboxRecovery(copy, report).recoverEdits(null);
-        copy.replica().getOutbox().recordClockAccepted(0);
-        copy.replica().setExecutors(StorageExecutors.DIRECT).sealEdits(clockCheck);
-        if (copy.replica().getOutbox().getEditCount() > 0) {
-          report.addLoss("the unsent edits that drift withholds");
-        }
-        new SealedBatchTransfer(copy, target, report).copyBatches();
-      }
-      FileWarnings.recordReplacementLosses(
-          database, directory, report.getLosses(), clock.getEpochMillis());
-      target.makeDurable();
+      copyEdits(target, scratchDirectory, clockCheck);
       Files.deleteIfExists(marker);
     }
+  }
+
+  /** Like {@link #transferEdits}, but keeps the marker, because {@code target} can be a backup. */
+  public void copyEdits(Replica target, Path scratchDirectory, Runnable clockCheck) {
+    Database database = target.getDatabase();
+    Clock clock = target.getSchema().getClock();
+    SalvageReport report = new SalvageReport();
+    try (ReadableCopy copy =
+        ReadableCopy.createCopy(
+            directory.resolve(database.getFile().getFileName()),
+            scratchDirectory.resolve("readable.db"),
+            target)) {
+      new OutboxRecovery(copy, report).recoverEdits(null);
+      copy.replica().getOutbox().recordClockAccepted(0);
+      copy.replica().setExecutors(StorageExecutors.DIRECT).sealEdits(clockCheck);
+      if (copy.replica().getOutbox().getEditCount() > 0) {
+        report.addLoss("the unsent edits that drift withholds");
+      }
+      new SealedBatchTransfer(copy, target, report).copyBatches();
+    }
+    FileWarnings.recordReplacementLosses(
+        database, directory, report.getLosses(), clock.getEpochMillis());
+    target.makeDurable();
   }
 }

@@ -57,6 +57,13 @@ public final class PlainDatabaseTransfer {
       if (object.isTable() && !ReadableRows.copyRows(source, database, object.name())) {
         report.addLoss("the unreadable rows of " + object.name());
       }
+      if (object.isTable() && object.parseSql().containsSequence("AUTOINCREMENT")) {
+        database.execute("DELETE FROM sqlite_sequence WHERE name = ?", object.name());
+        database.execute(
+            "INSERT INTO sqlite_sequence VALUES (?, ?)",
+            object.name(),
+            source.queryLong("SELECT seq FROM sqlite_sequence WHERE name = ?", object.name()));
+      }
     }
   }
 }

@@ -50,6 +50,7 @@ final class ReadableRows {
         Text.format(
             "INSERT OR IGNORE INTO %s(%s) VALUES (?%s)",
             SqlText.quoteIdentifier(tableName), columnList, ", ?".repeat(names.size() - 1));
+    boolean isUtf16 = source.queryLong("SELECT length(CAST('a' AS BLOB))") == 2;
     AtomicBoolean hasSkippedRow = new AtomicBoolean();
     ReadableRows rows =
         new ReadableRows(
@@ -58,7 +59,9 @@ final class ReadableRows {
             columnList,
             row -> {
               List<Value> values =
-                  IntStream.range(0, names.size()).mapToObj(row::getValue).toList();
+                  IntStream.range(0, names.size())
+                      .mapToObj(index -> readValue(row, index, isUtf16))
+                      .toList();
               if (values.stream().anyMatch(ReadableRows::isUnreadable)) {
                 hasSkippedRow.set(true);
               } else {
@@ -68,6 +71,12 @@ final class ReadableRows {
     boolean isComplete =
         rowidName.isPresent() ? rows.scanByRowid(rowidName.get()) : rows.scanByKey(table.key());
     return isComplete && !hasSkippedRow.get();
+  }
+
+  /** Returns text as UTF-8. {@link Statement#getValue} returns it in the file's encoding. */
+  private static Value readValue(Statement row, int index, boolean isUtf16) {
+    Value value = row.getValue(index);
+    return isUtf16 && value instanceof Value.TextValue ? Value.ofText(row.getString(index)) : value;
   }
 
   private static boolean isUnreadable(Value value) {

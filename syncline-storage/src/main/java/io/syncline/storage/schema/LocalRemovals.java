@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualBatch;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
@@ -25,13 +26,16 @@ import java.util.stream.Stream;
 public final class LocalRemovals {
   private final List<SqlStatement> statements;
   private final Catalog target;
+  private final List<Integer> editedTableIds;
 
   public LocalRemovals(Migration migration) {
     statements = migration.getSteps().stream().map(step -> SqlStatement.parse(step.sql())).toList();
     target = migration.getCatalog();
+    editedTableIds =
+        migration.getResidualEffects().batches().stream().map(ResidualBatch::tableId).toList();
   }
 
-  /** Returns false if {@link #listTables} is empty for every schema. */
+  /** Returns whether a step can remove data. Residual edits are not considered. */
   boolean canRemoveData() {
     return statements.stream()
         .anyMatch(
@@ -62,15 +66,28 @@ public final class LocalRemovals {
    * content.
    */
   List<String> listTables(ReplicaSchema schema) {
-    if (!canRemoveData()) {
+    if (!canRemoveData() && editedTableIds.isEmpty()) {
       return List.of();
     }
     Database database = schema.getDatabase();
+    List<SchemaObject> allObjects = SchemaObject.readApplicationObjects(database);
+    List<SqlStatement> firedTriggers =
+        allObjects.stream()
+            .filter(object -> object.isTrigger() && object.isLocal())
+            .filter(
+                object ->
+                    schema
+                        .getCatalog()
+                        .findLiveTable(object.tableName())
+                        .filter(table -> editedTableIds.contains(table.getId()))
+                        .isPresent())
+            .map(SchemaObject::parseSql)
+            .toList();
     List<SchemaObject> objects =
-        SchemaObject.readApplicationObjects(database).stream()
+        allObjects.stream()
             .filter(object -> schema.getCatalog().findLiveTable(object.tableName()).isEmpty())
             .toList();
-    Set<String> names = findAffectedNames(objects);
+    Set<String> names = findAffectedNames(objects, firedTriggers);
     objects.stream()
         .filter(object -> object.findContentTableName().isPresent())
         .forEach(object -> names.remove(foldCase(object.name())));
@@ -96,16 +113,27 @@ public final class LocalRemovals {
   }
 
   /** Returns case-folded names, including each earlier name of a renamed table. */
-  private Set<String> findAffectedNames(List<SchemaObject> objects) {
+  private Set<String> findAffectedNames(
+      List<SchemaObject> objects, List<SqlStatement> firedTriggers) {
     List<SqlStatement> definitions =
         Stream.concat(objects.stream().map(SchemaObject::parseSql), statements.stream())
             .filter(statement -> statement.getKind().isDefinition())
             .toList();
     Set<String> names = new HashSet<>();
-    for (SqlStatement statement : statements) {
+    List<SqlStatement> renames =
+        definitions.stream()
+            .filter(definition -> definition.findNewTableName().isPresent())
+            .toList();
+    for (SqlStatement statement :
+        Stream.concat(statements.stream(), firedTriggers.stream()).toList()) {
       if (isDrop(statement)) {
-        names.addAll(findReachableNames(List.of(statement.getObjectName()), definitions));
-      } else if (statement.getKind() == StatementKind.DATA_CHANGE) {
+        // DROP COLUMN runs no trigger and no ON DELETE action.
+        names.addAll(
+            findReachableNames(
+                List.of(statement.getObjectName()),
+                statement.getKind() == StatementKind.DROP_TABLE ? definitions : renames));
+      } else if (statement.getKind() == StatementKind.DATA_CHANGE
+          || firedTriggers.contains(statement)) {
         Set<String> writtenNames = findReachableNames(statement.findWrittenTables(), definitions);
         if (canDeleteRows(statement)
             || definitions.stream()

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares single rows with one depot after another, until each row is equal, repaired or has no
@@ -39,6 +40,7 @@ import java.util.stream.Stream;
  */
 final class RowReconciler {
   private static final int MAX_REQUEST_ROW_COUNT = 5_000;
+  private static final int MAX_RETAINED_VALUE_BYTES = 16 << 20;
 
   private final StorageWorker<Replica> reader;
   private final RepairWriter writer;
@@ -47,12 +49,16 @@ final class RowReconciler {
   private final Resolution resolution;
 
   private final Map<RowReference, Dispute> disputes = new TreeMap<>();
+  private long disputedByteCount;
 
   /**
    * A row that a depot has with the contents {@code otherHash}, while this site has {@code
    * siteHash}.
+   *
+   * @param listing null if it was written at once, because of {@link #MAX_RETAINED_VALUE_BYTES}
    */
-  private record Dispute(RowRepair listing, long siteHash, long otherHash, SiteIdentity depot) {}
+  private record Dispute(
+      @Nullable RowRepair listing, long siteHash, long otherHash, SiteIdentity depot) {}
 
   /**
    * This site's versions of some rows.
@@ -89,7 +95,12 @@ final class RowReconciler {
       work = work.thenCompose(unused -> tryAskDepot(headquarters.get(), listRowsForHeadquarters()));
     }
     return work.thenCompose(
-        unused -> writer.applyRepairs(disputes.values().stream().map(Dispute::listing).toList()));
+        unused ->
+            writer.applyRepairs(
+                disputes.values().stream()
+                    .map(Dispute::listing)
+                    .filter(Objects::nonNull)
+                    .toList()));
   }
 
   private List<RowReference> listRowsForHeadquarters() {
@@ -212,14 +223,14 @@ final class RowReconciler {
     if (resolution == Resolution.KEEP_SITE) {
       return Optional.of(new RowRepair(RowRepair.Action.REPLICATE, version, other, depotName));
     }
+    RowRepair listing = new RowRepair(RowRepair.Action.LIST, version, other, depotName);
+    disputedByteCount += version.countValueBytes() + (other == null ? 0 : other.countValueBytes());
+    boolean isRetained = disputedByteCount <= MAX_RETAINED_VALUE_BYTES;
     disputes.put(
         row,
         new Dispute(
-            new RowRepair(RowRepair.Action.LIST, version, other, depotName),
-            contents.computeHash(),
-            answer.getContentHash(),
-            depot));
-    return Optional.empty();
+            isRetained ? listing : null, contents.computeHash(), answer.getContentHash(), depot));
+    return isRetained ? Optional.empty() : Optional.of(listing);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.salvage.DeferredEdits;
 import io.syncline.storage.salvage.ReplicaSalvage;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
@@ -54,13 +55,19 @@ public final class Backup {
           file,
           ArchiveKind.BACKUP,
           writer -> {
+            // A running site deletes a marker only after data.db has its edits.
+            List<DeferredEdits> deferredEdits = DeferredEdits.listMarked(site.getDirectory());
             List<Path> sources = layout.getSqliteFiles().stream().filter(Files::exists).toList();
             for (Path source : sources) {
               try (Database database = Database.open(source, site.getClock())) {
                 DatabaseFiles.copyPages(database, scratch.path().resolve(source.getFileName()));
               }
             }
-            checkRestorable(site, new SiteLayout(scratch.path()));
+            SiteLayout copy = new SiteLayout(scratch.path());
+            checkRestorable(site, copy);
+            for (DeferredEdits edits : deferredEdits) {
+              copyDeferredEdits(edits, copy, site.getClock());
+            }
             writer.addFile(IDENTITY_ENTRY, layout.getIdentityFile());
             for (Path source : sources) {
               writer.addFile(getEntryName(source), scratch.path().resolve(source.getFileName()));
@@ -68,6 +75,25 @@ public final class Backup {
             DropArchiveEntries.addEntries(writer, layout.getDropArchiveDirectory(), scratch.path());
           });
     }
+  }
+
+  private static void copyDeferredEdits(DeferredEdits edits, SiteLayout copy, Clock clock)
+      throws IOException {
+    String reason = "the site has drift or lacks their schemaVersion=" + edits.schemaVersion();
+    try (Replica replica = Replica.open(copy.getDatabaseFile(), clock)) {
+      if (edits.isDue(replica.getSchema())) {
+        edits.copyEdits(
+            replica, Files.createTempDirectory(copy.directory(), "deferred-"), () -> {});
+        return;
+      }
+    } catch (SynclineException e) {
+      reason = String.valueOf(e.getMessage());
+    }
+    LoggerFactory.getLogger(Backup.class)
+        .warn(
+            "the backup lacks the unsent edits in {}, so copy that directory too: {}",
+            edits.directory(),
+            reason);
   }
 
   /** Fails if a restore would reject {@code copy}. A damaged log is fetched again from peers. */

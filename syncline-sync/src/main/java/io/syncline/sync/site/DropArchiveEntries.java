@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
 
 /** Carries the files with the data that migrations dropped in a backup. No other site has them. */
 final class DropArchiveEntries {
@@ -26,6 +27,14 @@ final class DropArchiveEntries {
       throws IOException {
     for (Path file : listFiles(directory)) {
       if (isCorrupt(file)) {
+        if (Files.size(file) == 0) {
+          // A running or interrupted migration also leaves an empty file.
+          LoggerFactory.getLogger(DropArchiveEntries.class)
+              .warn(
+                  "the backup omits {}, which is empty; if its migration is applied, keep an earlier backup, from which 'syncline restore' replaces it",
+                  file);
+          continue;
+        }
         throw new SynclineException(
             Text.format(
                 "no backup was written, because %s is corrupt; 'syncline restore' replaces it from a backup that has it. Without one, move it out of %s",
@@ -68,7 +77,9 @@ final class DropArchiveEntries {
 
   private static boolean isCorrupt(Path file) {
     try (Database database = Database.createWithRollbackJournal(file)) {
-      return database.queryLong("SELECT quick_check != 'ok' FROM pragma_quick_check") != 0;
+      // SQLite treats a file of 0 bytes as a valid database.
+      return database.queryLong("SELECT 1 FROM sqlite_schema") == 0
+          || database.queryLong("SELECT quick_check != 'ok' FROM pragma_quick_check") != 0;
     } catch (StorageException e) {
       if (!e.isCorrupt()) {
         throw e;

@@ -72,6 +72,7 @@ public final class SnapshotInstaller {
               "local objects",
               PlainDatabaseTransfer::copyObjects);
         } else if (isMarked) {
+          PinFile.restorePin(file, snapshotFile, clock);
           replaceCorruptFile(
               layout,
               replacement,
