@@ -63,6 +63,9 @@ final class LocalTriggerGuard {
         connection.queryTexts(
             "SELECT DISTINCT tbl_name FROM main.sqlite_schema"
                 + " WHERE type = 'trigger' AND name NOT GLOB '_syncline_*'")) {
+      if (connection.readCatalog().findLiveTable(tableName).isEmpty()) {
+        continue;
+      }
       String table = "main." + SqlText.quoteIdentifier(tableName);
       String assignments =
           connection.queryTexts("SELECT name FROM pragma_table_info(?, 'main')", tableName).stream()
@@ -82,8 +85,7 @@ final class LocalTriggerGuard {
         throw e;
       }
       for (String name : changedNames) {
-        if (isErrorOfObject(e, name)
-            && connection.readCatalog().findLiveTable(tableName).isPresent()) {
+        if (isErrorOfObject(e, name)) {
           throw new SQLException(
               Text.format(
                   "cannot commit the DROP or ALTER of %s, because a trigger on %s would fail in"

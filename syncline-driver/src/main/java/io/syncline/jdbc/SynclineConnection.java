@@ -159,24 +159,28 @@ final class SynclineConnection extends JDBC4Connection {
   }
 
   /**
-   * Runs a query about the definition of {@code target}. A deferred transaction that has read
-   * cannot wait for the write lock, so it asks the site's connection about a table of the main
-   * database.
+   * Runs a query about the keys of {@code target}. A deferred transaction that has read cannot wait
+   * for the write lock, so it asks the site's connection about a table of the main database.
    */
   List<String> queryDefinition(InsertTarget target, String sql, String... parameters)
       throws SQLException {
-    String nameSql =
-        "SELECT name FROM %s WHERE type IN ('table', 'view') AND name = ? COLLATE NOCASE";
+    String nameSql = "SELECT name FROM %s WHERE type = ? AND name = ? COLLATE NOCASE";
     try {
-      boolean usesSite =
+      boolean canUseSite =
           transactions.isDeferredWithoutDefinition()
               && (target.schemaName().isEmpty()
-                  ? queryTexts(Text.format(nameSql, "sqlite_temp_schema"), target.tableName())
+                  ? queryTexts(
+                          Text.format(nameSql, "sqlite_temp_schema"), "table", target.tableName())
                       .isEmpty()
-                  : SqlText.isSameName(target.schemaName(), "main"))
-              && !site.queryTexts(Text.format(nameSql, "sqlite_schema"), target.tableName())
-                  .isEmpty();
-      return usesSite ? site.queryTexts(sql, parameters) : queryTexts(sql, parameters);
+                  : SqlText.isSameName(target.schemaName(), "main"));
+      String mainSql = Text.format(nameSql, "sqlite_schema");
+      if (canUseSite && !site.queryTexts(mainSql, "table", target.tableName()).isEmpty()) {
+        return site.queryTexts(sql, parameters);
+      } else if (canUseSite && !site.queryTexts(mainSql, "view", target.tableName()).isEmpty()) {
+        return List
+            .of(); // A view has no key, and can call functions that only this connection has.
+      }
+      return queryTexts(sql, parameters);
     } catch (SynclineException e) {
       throw new SQLException(e.getMessage(), e);
     }

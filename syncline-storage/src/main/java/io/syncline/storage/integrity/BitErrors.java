@@ -1,6 +1,7 @@
 package io.syncline.storage.integrity;
 
 import io.syncline.core.value.Value;
+import java.util.stream.IntStream;
 
 /** Recognizes the result of a single-bit error in a stored value. */
 public final class BitErrors {
@@ -9,7 +10,11 @@ public final class BitErrors {
   /** Returns whether the values have one storage class and size, and differ in exactly one bit. */
   public static boolean differsInOneBit(Value left, Value right) {
     if (left instanceof Value.IntegerValue first && right instanceof Value.IntegerValue second) {
-      return Long.bitCount(first.value() ^ second.value()) == 1;
+      long difference = first.value() ^ second.value();
+      // SQLite stores an integer in few bytes, and extends its sign bit.
+      return Long.bitCount(difference) == 1
+          || IntStream.of(1, 2, 3, 4, 6)
+              .anyMatch(byteCount -> difference == -1L << (8 * byteCount - 1));
     } else if (left instanceof Value.RealValue first && right instanceof Value.RealValue second) {
       return Long.bitCount(
               Double.doubleToRawLongBits(first.value())
