@@ -14,3 +14,5 @@ compares both keys with the table.
 with a hidden rowid or an ambiguous key.
 
 **Tests.** `CaptureTest`, `PlainSqliteComparisonTest`; `repro/clients/before_trigger_same_row.py`.
+
+**Measured.** With the other capture fixes, a plain client's UPDATE takes 3.56x plain SQLite's time, up from 3.10x. Medians of three alternating runs of `bench local --scale 0.05`, 5a6d9837 against a0673e1f.
