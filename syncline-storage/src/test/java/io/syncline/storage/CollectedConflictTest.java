@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ben, who collects row clocks after ten days, replaces a value that Ana wrote before that. */
@@ -274,6 +275,18 @@ class CollectedConflictTest {
             new Conflicts(ana.getDatabase())
                 .listConflicts(ana.getSchema().getCatalog(), ana.getSiteId(), 10))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"399, 1", "401, 0"})
+  void keepsTrackedWriteForTheDepotHistory(int dayCount, int expectedCount) {
+    deliverAndCollect();
+    mergeBatches(ana, fleet.commitBatch(ben, UPDATE_SQL));
+    long nowMillis = fleet.getEpochMillis() + Duration.ofDays(dayCount).toMillis();
+
+    new Conflicts(ana.getDatabase()).purgeConflicts(nowMillis - Conflicts.RETENTION_MILLIS);
+
+    assertThat(queryRows(ana, "SELECT kind FROM _syncline_conflict")).hasSize(expectedCount);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.storage.conflict.Conflicts;
+import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.util.List;
@@ -156,6 +157,53 @@ class ConflictTest {
       assertThat(listConflicts(restored))
           .containsExactly("7,NULL,NULL,'duplicate_key',2", "7,'reply_count',1,'duplicate_key',2");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void omitsWriteThatAnotherCopyFolded(boolean isCopyUnsealed, boolean isOriginalUnsealed) {
+    fleet.executeSql(
+        ana, "UPDATE job SET note = 'first' WHERE id < 3; INSERT INTO topic VALUES (7, 1), (8, 1)");
+    try (Replica copy = openCopy(ana)) {
+      fleet.executeSql(
+          ana,
+          """
+          UPDATE job SET note = 'second'; DELETE FROM job WHERE id = 2;
+          UPDATE topic SET reply_count = 9; DELETE FROM topic WHERE id = 8""");
+      Replica first = isOriginalUnsealed ? copy : ana;
+      Replica second = isOriginalUnsealed ? ana : copy;
+      Batch firstBatch = sealBatch(first);
+      if (isCopyUnsealed || isOriginalUnsealed) {
+        mergeBatches(second, firstBatch);
+      }
+      mergeBatches(first, sealBatch(second));
+      mergeBatches(second, firstBatch);
+
+      assertThat(listConflicts(copy)).isEmpty();
+      assertThat(listConflicts(ana)).isEmpty();
+    }
+  }
+
+  @Test
+  void listsWriteOfACopyBetweenTwoFoldedWritesOfTheOriginal() {
+    fleet.executeSql(ana, "UPDATE topic SET reply_count = 3");
+    try (Replica copy = openCopy(ana)) {
+      fleet.executeSql(copy, "UPDATE topic SET reply_count = 4");
+      fleet.executeSql(ana, "UPDATE topic SET reply_count = 5");
+      new RestoredEdits(copy.getDatabase())
+          .recordEdits(copy.getOutbox(), fleet.getEpochMillis() + 1);
+      sealBatch(copy);
+
+      mergeBatches(copy, sealBatch(ana));
+
+      assertThat(queryRows(copy, "SELECT lost_value FROM syncline_conflicts")).containsExactly("4");
+    }
+  }
+
+  private Replica openCopy(Replica original) {
+    Path copyFile = directory.resolve("copy.db");
+    DatabaseFiles.copyPages(original.getDatabase(), copyFile);
+    return Replica.open(copyFile, fleet);
   }
 
   @Test

@@ -77,6 +77,15 @@ public record Batch(BatchHeader header, Hash hash, ByteSource body) {
     }
   }
 
+  /** Returns the ascending clocks of {@link BatchBuilder#enableFoldedTimes}, if there are any. */
+  public long[] readFoldedClocks() {
+    List<Supplier<Chunk>> loaders = new ArrayList<>();
+    forEachChunkLoader(loaders::add);
+    return loaders.size() < 2
+        ? new long[0]
+        : loaders.get(loaders.size() - 1).get().decodeFoldedClocks();
+  }
+
   /** Returns the sizes of the sections of all chunks, without decompressing them. */
   public List<Chunk.SectionSize> readSectionSizes() {
     List<Chunk.SectionSize> sizes = new ArrayList<>();

@@ -10,6 +10,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -46,6 +47,8 @@ public final class BatchBuilder {
   private long minClock = Long.MAX_VALUE;
   private long maxClock;
   private RowAnnotator annotator = (table, rows) -> {};
+  private final List<Timestamp> foldedTimes = new ArrayList<>();
+  private boolean recordsFoldedTimes;
 
   /** Supplies the replaced times of edits that do not have them yet. */
   public interface RowAnnotator {
@@ -68,6 +71,14 @@ public final class BatchBuilder {
 
   public void setAnnotator(RowAnnotator annotator) {
     this.annotator = annotator;
+  }
+
+  /**
+   * Makes the batch list the timestamps of up to {@link Chunk#MAX_ROW_COUNT} edits of which folding
+   * has removed a write.
+   */
+  public void enableFoldedTimes() {
+    recordsFoldedTimes = true;
   }
 
   public int getSchemaVersion() {
@@ -120,6 +131,11 @@ public final class BatchBuilder {
         pendingByteCount > MAX_INLINE_BYTES
             ? Chunk::encodeStreams
             : rows -> Chunk.encodeInline(rows, new Timestamp(maxClock, siteId)));
+    if (!foldedTimes.isEmpty()) {
+      writeChunk(
+          Chunk.encodeFoldedTimes(
+              foldedTimes.subList(0, Math.min(foldedTimes.size(), Chunk.MAX_ROW_COUNT))));
+    }
     BatchHeader header =
         new BatchHeader(
             BatchHeader.FORMAT_VERSION,
@@ -145,7 +161,7 @@ public final class BatchBuilder {
     pendingRows.forEach(
         (tableId, rows) -> {
           Table table = catalog.getTable(tableId);
-          RowState.sortAndFold(rows);
+          foldRows(rows);
           annotator.annotateRows(table, rows);
           for (RowState row : rows) {
             requiredVersion.addRow(table, row);
@@ -154,16 +170,46 @@ public final class BatchBuilder {
             cellCount += row.cells().size();
           }
         });
-    Chunk.Encoded chunk = encoder.apply(pendingRows);
+    writeChunk(encoder.apply(pendingRows));
+    pendingRows.clear();
+    pendingTimestampCount = 0;
+    pendingCellCount = 0;
+    pendingByteCount = 0;
+  }
+
+  private void foldRows(List<RowState> rows) {
+    rows.sort(Comparator.comparing(RowState::key));
+    List<RowState> edits = recordsFoldedTimes ? List.copyOf(rows) : List.of();
+    RowState.sortAndFold(rows);
+    int rowIndex = 0;
+    for (RowState edit : edits) {
+      rowIndex += edit.key().equals(rows.get(rowIndex).key()) ? 0 : 1;
+      if (foldedTimes.size() < Chunk.MAX_ROW_COUNT && lacksWrite(rows.get(rowIndex), edit)) {
+        TimestampDictionary.forEachTimestamp(edit, foldedTimes::add);
+      }
+    }
+  }
+
+  private static boolean lacksWrite(RowState folded, RowState edit) {
+    if (folded.equals(edit)) {
+      return false;
+    }
+    for (Cell cell : edit.cells()) {
+      Cell foldedCell = folded.findCell(cell.columnId());
+      if (foldedCell == null || !foldedCell.timestamp().equals(cell.timestamp())) {
+        return true;
+      }
+    }
+    return (edit.insertTime() != null && !edit.insertTime().equals(folded.insertTime()))
+        || (edit.deleteTime() != null && !edit.deleteTime().equals(folded.deleteTime()));
+  }
+
+  private void writeChunk(Chunk.Encoded chunk) {
     decodedByteCount += chunk.decodedByteCount();
     ByteWriter part = new ByteWriter();
     part.writeSizedBytes(chunk.bytes());
     byte[] bytes = part.toByteArray();
     digest.update(bytes);
     bodySink.accept(bytes);
-    pendingRows.clear();
-    pendingTimestampCount = 0;
-    pendingCellCount = 0;
-    pendingByteCount = 0;
   }
 }

@@ -11,6 +11,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -28,6 +29,9 @@ import java.util.SortedMap;
  * its length in each stream; then per stream its compressed length (0 if it is stored raw) and its
  * bytes. A stream holds one kind of field for all sections, and is one zstd frame. Small streams
  * are stored raw, so that many small batches compress well together.
+ *
+ * <p>A batch's last chunk can have code 0 and no rows. Its dictionary then has the timestamps of
+ * the edits that were folded into later ones.
  */
 public final class Chunk {
   static final int MAX_ROW_COUNT = 1 << 16;
@@ -158,7 +162,11 @@ public final class Chunk {
 
   /** Encodes rows that are already folded and sorted, keyed by table id. */
   static Encoded encodeStreams(SortedMap<Integer, List<RowState>> rowsByTable) {
-    TimestampDictionary timestamps = TimestampDictionary.collectTimestamps(rowsByTable.values());
+    return encodeStreams(rowsByTable, TimestampDictionary.collectTimestamps(rowsByTable.values()));
+  }
+
+  private static Encoded encodeStreams(
+      SortedMap<Integer, List<RowState>> rowsByTable, TimestampDictionary timestamps) {
     byte[] dictionary = timestamps.encode();
     ByteWriter[] streams = new ByteWriter[ChunkLayout.STREAMS.streamCount];
     Arrays.setAll(streams, index -> new ByteWriter());
@@ -193,6 +201,17 @@ public final class Chunk {
       writeStream(stream.toByteArray(), writer);
     }
     return new Encoded(writer.toByteArray(), decodedByteCount);
+  }
+
+  static Encoded encodeFoldedTimes(List<Timestamp> times) {
+    return encodeStreams(Collections.emptySortedMap(), TimestampDictionary.createDictionary(times));
+  }
+
+  /** Returns the ascending clocks given to {@link #encodeFoldedTimes}; none for any other chunk. */
+  long[] decodeFoldedClocks() {
+    return layout == ChunkLayout.STREAMS && rowCount == 0
+        ? TimestampDictionary.decode(readStream(readDictionaryLength()), header).getClocks()
+        : new long[0];
   }
 
   /** Decompresses the chunk. Call it once. */

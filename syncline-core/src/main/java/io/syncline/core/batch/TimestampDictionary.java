@@ -49,6 +49,11 @@ final class TimestampDictionary {
   static TimestampDictionary collectTimestamps(Collection<List<RowState>> tables) {
     List<Timestamp> all = new ArrayList<>();
     tables.forEach(rows -> rows.forEach(row -> forEachTimestamp(row, all::add)));
+    return createDictionary(all);
+  }
+
+  /** Takes 1 to {@link Chunk#MAX_ROW_COUNT} distinct timestamps, in any order and with repeats. */
+  static TimestampDictionary createDictionary(List<Timestamp> all) {
     int firstSiteId = all.get(0).siteId();
     if (all.stream().allMatch(time -> time.siteId() == firstSiteId)) {
       return new TimestampDictionary(sortDistinctClocks(all), new int[] {firstSiteId});
@@ -135,6 +140,10 @@ final class TimestampDictionary {
       previousClock = clock;
     }
     return writer.toByteArray();
+  }
+
+  long[] getClocks() {
+    return clocks;
   }
 
   Timestamp getTimestamp(int index) {

@@ -16,6 +16,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -109,6 +110,17 @@ final class AppliedChain {
 
   OptionalInt findOldestVersion() {
     return firstClocksByVersion.keySet().stream().mapToInt(version -> version).findFirst();
+  }
+
+  /** Returns whether a batch can end after {@code clock} and precede {@code schemaVersion}. */
+  boolean mayHaveOlderBatch(long clock, int schemaVersion) {
+    LongPredicate isOlder = batchClock -> findVersion(batchClock).orElse(0) < schemaVersion;
+    boolean hasOlderVersion =
+        firstClocksByVersion.size() == MAX_VERSION_COUNT
+            || findOldestVersion().orElse(0) < schemaVersion;
+    return (floorClock > clock && hasOlderVersion && isOlder.test(clock + 1))
+        || entries.values().stream()
+            .anyMatch(entry -> entry.maxClock() > clock && isOlder.test(entry.maxClock()));
   }
 
   int getEntryCount() {

@@ -133,8 +133,13 @@ public final class MissedEdits {
     }
     for (int version = history.getVersion(); version > oldestVersion; version--) {
       Migration migration = history.findMigration(version).orElseThrow();
+      long minLateClock = findMinLateClock(migration, chains, appliedClocks);
       Predicate<@Nullable Timestamp> isNewAndOlder =
           time -> {
+            if (time != null && time.siteId() == 0) {
+              // A recovered edit has no author, and only an upper bound of its clock.
+              return siteId == Migration.AUTHOR_SITE_ID && time.clock() >= minLateClock;
+            }
             AppliedChain chain = time == null ? null : chains.get(time.siteId());
             return time != null
                 && chain != null
@@ -148,6 +153,28 @@ public final class MissedEdits {
             .forEach(table -> checkMergedRows(snapshot, migration, use, table, isNewAndOlder));
       }
     }
+  }
+
+  /**
+   * Returns a lower bound of the clocks in {@code chains} that follow {@code appliedClocks} and are
+   * late for {@code migration}, or {@link Long#MAX_VALUE} if there are none.
+   */
+  private static long findMinLateClock(
+      Migration migration, Map<Integer, AppliedChain> chains, Map<Integer, Long> appliedClocks) {
+    ResidualEffects effects = migration.getResidualEffects();
+    long minClock = Long.MAX_VALUE;
+    for (Map.Entry<Integer, AppliedChain> entry : chains.entrySet()) {
+      int authorId = entry.getKey();
+      long knownClock =
+          Math.max(
+              appliedClocks.getOrDefault(authorId, 0L),
+              effects.appliedClocks().getOrDefault(authorId, 0L));
+      if (effects.isLate(authorId, knownClock + 1)
+          && entry.getValue().mayHaveOlderBatch(knownClock, migration.getVersion())) {
+        minClock = Math.min(minClock, knownClock + 1);
+      }
+    }
+    return minClock;
   }
 
   static boolean hasMergedLateBatch(Database database, ResidualEffects effects) {

@@ -1,5 +1,6 @@
 package io.syncline.storage.conflict;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ public final class ConflictDetector {
 
   private final DeliveryTimes deliveries;
   private final RestoredEdits restoredEdits;
+  private final FoldedEdits foldedEdits;
   private final SealedRows sealedRows;
 
   /** The least key with a listed conflict that has not been passed; null if there is none. */
@@ -52,20 +55,26 @@ public final class ConflictDetector {
    * The site whose writes are examined, and the source of detection times.
    *
    * @param lastEditSequences gives the outbox sequence of a row's last unsealed edit
+   * @param sealingBatches gives the batches of the running seal, which are not stored yet
    * @param isSnapshot whether the changes are row clocks, which omit the writes that were replaced
    */
   public record Context(
       int siteId,
       Clock clock,
       ToLongBiFunction<Table, RowKey> lastEditSequences,
+      Supplier<List<Batch>> sealingBatches,
       boolean isSnapshot) {
     /** Creates the context for merging batches. */
-    public Context(int siteId, Clock clock, ToLongBiFunction<Table, RowKey> lastEditSequences) {
-      this(siteId, clock, lastEditSequences, false);
+    public Context(
+        int siteId,
+        Clock clock,
+        ToLongBiFunction<Table, RowKey> lastEditSequences,
+        Supplier<List<Batch>> sealingBatches) {
+      this(siteId, clock, lastEditSequences, sealingBatches, false);
     }
 
     public Context toSnapshotContext() {
-      return new Context(siteId, clock, lastEditSequences, true);
+      return new Context(siteId, clock, lastEditSequences, sealingBatches, true);
     }
 
     /** The writes of migrations belong to headquarters. */
@@ -95,6 +104,7 @@ public final class ConflictDetector {
     seenRows = new SeenRows(database);
     deliveries = new DeliveryTimes(database);
     restoredEdits = new RestoredEdits(database);
+    foldedEdits = new FoldedEdits(database, context.sealingBatches.get());
     sealedRows = new SealedRows(database, table.getId());
   }
 
@@ -293,7 +303,14 @@ public final class ConflictDetector {
     }
     ConflictRules rules =
         new ConflictRules(
-            table, clock, changes, merged, deliveries, restoredEdits, context.isSnapshot);
+            table,
+            clock,
+            changes,
+            merged,
+            deliveries,
+            restoredEdits,
+            foldedEdits,
+            context.isSnapshot);
     for (int index = 0; index < writes.size(); index++) {
       Timestamp time = writes.get(index).cell().timestamp();
       boolean isReceived = index >= knownCount && !isSeal;
@@ -315,6 +332,12 @@ public final class ConflictDetector {
         boolean isDeleted = Objects.equals(loss.winnerTime(), merged.deleteTime());
         Conflict.Kind kind = isDeleted ? Conflict.Kind.DELETED : Conflict.Kind.OVERWRITTEN;
         loss = isSeal ? new Loss(kind, loss.winnerTime()) : null;
+      }
+      if (loss != null
+          && loss.kind() != Conflict.Kind.TRACKED
+          && loss.winnerTime() != null
+          && restoredEdits.mayBeEditOfOriginal(time, loss.winnerTime())) {
+        loss = new Loss(Conflict.Kind.UNDETERMINED, loss.winnerTime());
       }
       storeLoss(merged, writes.get(index), loss);
     }

@@ -35,6 +35,7 @@ final class ConflictRules {
   private final RowState merged;
   private final DeliveryTimes deliveries;
   private final RestoredEdits restoredEdits;
+  private final FoldedEdits foldedEdits;
   private final boolean isSnapshot;
 
   /**
@@ -52,7 +53,9 @@ final class ConflictRules {
       RowState merged,
       DeliveryTimes deliveries,
       RestoredEdits restoredEdits,
+      FoldedEdits foldedEdits,
       boolean isSnapshot) {
+    this.foldedEdits = foldedEdits;
     this.restoredEdits = restoredEdits;
     this.isSnapshot = isSnapshot;
     this.deliveries = deliveries;
@@ -186,7 +189,8 @@ final class ConflictRules {
         || (write.isCollected()
             && later.time.siteId() == time.siteId()
             && later.replacedTime.clock() == 0)
-        || (time.isAfter(later.replacedTime) && restoredEdits.isEditOfOriginal(time, later.time));
+        || foldedEdits.isFoldedInto(time, later.time)
+        || restoredEdits.isExportedBefore(time, later.time);
   }
 
   /** Release 0.1.0 does not say what a write replaced. */

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Conflicts {
   public static final long RETENTION_MILLIS = Duration.ofDays(30).toMillis();
 
+  /** A tracked write awaits a late winner for the default history of a depot. */
+  private static final long TRACKING_MILLIS = Duration.ofDays(400).toMillis();
+
   /** The FROM and WHERE clauses of the listed conflicts. */
   private static final String LISTED_SQL = " FROM _syncline_conflict WHERE kind != 'tracked'";
 
@@ -109,13 +112,17 @@ public final class Conflicts {
         limit);
   }
 
-  /** Deletes the conflicts that were found before {@code beforeMillis}, in short transactions. */
+  /**
+   * Deletes the conflicts that were found before {@code beforeMillis}, in short transactions.
+   * Tracked writes stay longer.
+   */
   public void purgeConflicts(long beforeMillis) {
     RowPurger.purgeRows(
         database,
         TABLE,
         List.of("table_id", "row_key", "column_id", "clock"),
-        "detected_at",
+        Text.format(
+            "detected_at + iif(kind = 'tracked', %d, 0)", TRACKING_MILLIS - RETENTION_MILLIS),
         beforeMillis,
         rowCount -> {});
   }

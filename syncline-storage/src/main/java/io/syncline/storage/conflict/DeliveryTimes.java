@@ -104,7 +104,8 @@ public final class DeliveryTimes {
         && nowMillis - writeMillis > 2 * (metadata.getLong(HISTORY_MILLIS) / MARGINS_PER_HISTORY)) {
       addOfflinePeriod(new OfflinePeriod(writeMillis, nowMillis, 0));
       database.execute(
-          "UPDATE _syncline_conflict SET kind = 'undetermined' WHERE kind = 'tracked' AND winner_clock NOT NULL AND clock >= ?",
+          "UPDATE _syncline_conflict SET kind = 'undetermined', detected_at = max(detected_at, ?) WHERE kind = 'tracked' AND winner_clock NOT NULL AND clock >= ?",
+          nowMillis,
           minClock);
     }
   }

@@ -6,12 +6,14 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 
 /**
- * Identifies the edits that were unsealed in a restored backup. The original file had them too, and
- * can have folded them into later edits, which then do not name them as replaced.
+ * Identifies the edits that were unsealed in a restored backup or an exported snapshot. Two files
+ * seal them, perhaps with different timestamps, which {@link FoldedEdits} cannot match.
  */
 public final class RestoredEdits {
   private static final String LAST_EDIT_MILLIS = "restored_edit_millis";
   private static final String RESTORE_MILLIS = "restored_at_millis";
+  private static final String MIN_EXPORTED_CLOCK = "min_exported_clock";
+  private static final String MAX_EXPORTED_CLOCK = "max_exported_clock";
 
   private final Metadata metadata;
 
@@ -45,11 +47,34 @@ public final class RestoredEdits {
   }
 
   /**
-   * Returns whether the backup had the write at {@code writeTime}, and its original wrote at {@code
-   * editTime}.
+   * Records, in a transaction, that a copy has sealed this file's edits with clocks from {@code
+   * minClock} to {@code maxClock}.
    */
-  boolean isEditOfOriginal(Timestamp writeTime, Timestamp editTime) {
+  public void recordExport(long minClock, long maxClock) {
+    boolean isRepeated = metadata.getLong(MIN_EXPORTED_CLOCK) == minClock;
+    metadata.setValue(MIN_EXPORTED_CLOCK, minClock);
+    metadata.setValue(
+        MAX_EXPORTED_CLOCK,
+        isRepeated ? Math.max(maxClock, metadata.getLong(MAX_EXPORTED_CLOCK)) : maxClock);
+  }
+
+  /**
+   * Returns whether this file has exported the write at {@code writeTime}, and its site made the
+   * later edit at {@code editTime}.
+   */
+  boolean isExportedBefore(Timestamp writeTime, Timestamp editTime) {
     return editTime.siteId() == writeTime.siteId()
+        && writeTime.clock() <= metadata.getLong(MAX_EXPORTED_CLOCK)
+        && writeTime.clock() >= metadata.getLong(MIN_EXPORTED_CLOCK);
+  }
+
+  /**
+   * Returns whether the backup had the write at {@code writeTime}, and its original can have
+   * written at {@code editTime}.
+   */
+  boolean mayBeEditOfOriginal(Timestamp writeTime, Timestamp editTime) {
+    return editTime.siteId() == writeTime.siteId()
+        && editTime.isAfter(writeTime)
         && writeTime.getEpochMillis() <= metadata.getLong(LAST_EDIT_MILLIS)
         && editTime.getEpochMillis() < metadata.getLong(RESTORE_MILLIS);
   }

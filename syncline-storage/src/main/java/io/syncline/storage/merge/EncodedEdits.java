@@ -131,6 +131,7 @@ final class EncodedEdits implements AutoCloseable {
         if (builder == null) {
           builder = new BatchBuilder(catalog, lastEdit.schemaVersion(), spool::appendBytes);
           builder.setAnnotator(annotator);
+          builder.enableFoldedTimes();
         }
         for (UnsealedEdit edit : edits) {
           if (BatchBuilder.fitsChunk(edit.change())) {

@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
@@ -17,6 +18,7 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.wal.WriteScheduler;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,10 @@ final class MergeStores {
   final WriteScheduler scheduler;
   final StorageExecutors executors;
   final WriterMode writerMode;
+
+  /** The batches whose rows a seal is writing, and which are not stored yet. */
+  List<Batch> sealingBatches = List.of();
+
   private final Settings settings;
   private Set<Integer> triggeredTableIds = Set.of();
   private long triggerSchemaCookie = -1;
@@ -124,6 +130,7 @@ final class MergeStores {
   }
 
   ConflictDetector.Context getConflictContext() {
-    return new ConflictDetector.Context(siteId, clock, unsealedRows::findLastSequence);
+    return new ConflictDetector.Context(
+        siteId, clock, unsealedRows::findLastSequence, () -> sealingBatches);
   }
 }

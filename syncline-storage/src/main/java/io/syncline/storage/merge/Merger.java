@@ -7,6 +7,7 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.conflict.FoldedEdits;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.PageWriter;
 import io.syncline.storage.page.file.PageWriteAbortedException;
@@ -149,6 +150,7 @@ public final class Merger implements AutoCloseable {
 
   public MergeResult mergeBatches(
       List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
+    FoldedEdits.recordBranches(stores.database, stores.siteId, batches);
     return mergeInOrder(new Request(sortChains(batches), start, streamOffsets, false));
   }
 

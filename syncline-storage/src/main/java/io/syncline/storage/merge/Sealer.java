@@ -104,6 +104,7 @@ final class Sealer {
   }
 
   private void writeRows(EncodedEdits encoded, ChangeWriter writer, boolean refreshesRows) {
+    stores.sealingBatches = encoded.getBatches();
     try (DecodedBatches decoded = stores.createDecodedBatches()) {
       decoded.selectBatches(encoded.getBatches());
       decoded.foldRows(
@@ -114,6 +115,8 @@ final class Sealer {
               writer.recomputeGeneratedValues(changes);
             }
           });
+    } finally {
+      stores.sealingBatches = List.of();
     }
   }
 

@@ -17,7 +17,8 @@ public final class RowPurger {
   private RowPurger() {}
 
   /**
-   * Deletes the rows whose {@code timeColumn} is less than {@code beforeMillis}.
+   * Deletes the rows whose {@code timeColumn}, a column or expression, is less than {@code
+   * beforeMillis}.
    *
    * @param keyColumns the primary key of the table, which also has a column {@code value}
    * @param countListener receives each transaction's row count, inside that transaction

@@ -88,26 +88,23 @@ public final class SnapshotFile {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path copyFile = scratch.path().resolve("copy.db");
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
-      boolean clearsWallTimes;
       try (Replica replica = site.openReplica()) {
         DatabaseFiles.copyPages(replica.getDatabase(), copyFile);
         FileWarnings.expectEditsOfCopy(replica.getDatabase(), site.getClock().getEpochMillis());
-        clearsWallTimes = hasClockErrorEvidence(replica.getOutbox(), site.getClock());
-        if (clearsWallTimes) {
+        boolean clearsWallTimes = hasClockErrorEvidence(replica.getOutbox(), site.getClock());
+        try (Replica copy = Replica.open(copyFile, site.getClock())) {
+          if (clearsWallTimes) {
+            new OutboxEditor(copy.getDatabase(), copy.getSchema().getCatalog()).clearWallTimes();
+          }
+          long minClock = copy.getSealedBatches().getChainHead().maxClock() + 1;
+          copy.writeSnapshot(snapshot);
+          long maxClock = copy.getSealedBatches().getChainHead().maxClock();
           // The device's own seal replaces the edits of the copy, which is no conflict.
-          replica
-              .getDatabase()
-              .runInTransaction(
-                  () ->
-                      new RestoredEdits(replica.getDatabase())
-                          .recordEdits(replica.getOutbox(), site.getClock().getEpochMillis()));
+          RestoredEdits edits = new RestoredEdits(replica.getDatabase());
+          if (clearsWallTimes && minClock <= maxClock) {
+            replica.getDatabase().runInTransaction(() -> edits.recordExport(minClock, maxClock));
+          }
         }
-      }
-      try (Replica copy = Replica.open(copyFile, site.getClock())) {
-        if (clearsWallTimes) {
-          new OutboxEditor(copy.getDatabase(), copy.getSchema().getCatalog()).clearWallTimes();
-        }
-        copy.writeSnapshot(snapshot);
       }
       ArchiveWriter.writeArchive(
           file,
