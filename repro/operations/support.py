@@ -1,5 +1,6 @@
 """Shared steps of the reproductions in this directory."""
 
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -78,3 +79,23 @@ def start_driver_client(
             bufsize=1,
             env=environment,
         )
+
+
+def restore_second_backup(fleet: Fleet, is_control: bool, is_repaired_first: bool) -> None:
+    fleet.start_headquarters(JOB_SQL)
+    fleet.add_devices("laptop", "reader")
+    backup_file = fleet.root / "laptop.backup"
+    if not is_control:
+        fleet.execute_sql("laptop", "ALTER TABLE job ADD extra")
+    fleet.run_command("backup", "laptop", backup_file)
+    fleet.execute_sql("laptop", "UPDATE job SET state = 'done' WHERE id = 1")
+    fleet.run_command("restore", "laptop", backup_file)
+    if is_repaired_first:
+        fleet.run_command("repair", "laptop")
+    fleet.run_command("backup", "laptop", backup_file)
+    shutil.rmtree(fleet.root / "laptop")
+    fleet.run_command("restore", "laptop", backup_file)
+    if not is_repaired_first:
+        fleet.run_command("repair", "laptop")
+    fleet.sync_all()
+    fleet.check_all_devices("SELECT state FROM job WHERE id = 1", [("done",)])

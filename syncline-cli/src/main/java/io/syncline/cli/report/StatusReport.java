@@ -12,7 +12,6 @@ import io.syncline.storage.capture.KeyGaps;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
-import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.merge.WriterChoice;
 import io.syncline.storage.outbox.ClockRefusal;
 import io.syncline.storage.outbox.Outbox;
@@ -22,6 +21,7 @@ import io.syncline.storage.row.Horizon;
 import io.syncline.storage.schema.definition.ComputedValueRules;
 import io.syncline.sync.client.LastSync;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteWarnings;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,10 +96,7 @@ public final class StatusReport {
 
   private static List<String> listWarnings(Site site, Replica replica) {
     Catalog catalog = replica.getSchema().getCatalog();
-    List<String> warnings =
-        new ArrayList<>(
-            FileWarnings.listWarnings(
-                replica.getDatabase(), catalog, site.getClock().getEpochMillis()));
+    List<String> warnings = new ArrayList<>(SiteWarnings.listWarnings(site, replica));
     warnings.addAll(ComputedValueRules.listWarnings(replica.getDatabase(), catalog));
     return warnings;
   }

@@ -62,6 +62,11 @@ public record BatchHeader(
 
   /** Returns the header of the same body after {@code head}. */
   public BatchHeader withPredecessor(ChainHead head) {
+    return withPredecessor(head, schemaHash);
+  }
+
+  /** Also moves the batch to another publication of its schema version. */
+  public BatchHeader withPredecessor(ChainHead head, long schemaHash) {
     return new BatchHeader(
         formatVersion,
         siteId,

@@ -9,8 +9,10 @@ import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -20,10 +22,18 @@ import java.util.stream.Stream;
 /**
  * Marks the {@code directory} of a replaced file whose unsent edits the restored site takes over
  * once it has no drift and knows their schema version.
+ *
+ * @param rejectedHash the hash of another publication of the version that the edits do not fit, or
+ *     0
  */
-public record DeferredEdits(Path directory, int schemaVersion, long schemaHash) {
-  private static final String MARKER_NAME = "unsent-edits";
-  private static final Pattern MARKER_CONTENT = Pattern.compile("([0-9]{1,9}) ([0-9a-f]{16})\n");
+public record DeferredEdits(Path directory, int schemaVersion, long schemaHash, long rejectedHash) {
+  public static final String MARKER_NAME = "unsent-edits";
+  private static final Pattern MARKER_CONTENT =
+      Pattern.compile("([0-9]{1,9}) ([0-9a-f]{16}) ([0-9a-f]{16})\n");
+
+  DeferredEdits(Path directory, int schemaVersion, long schemaHash) {
+    this(directory, schemaVersion, schemaHash, 0);
+  }
 
   /** Returns the marked subdirectories of {@code siteDirectory}. */
   public static List<DeferredEdits> listMarked(Path siteDirectory) throws IOException {
@@ -37,7 +47,8 @@ public record DeferredEdits(Path directory, int schemaVersion, long schemaHash) 
                 new DeferredEdits(
                     entry,
                     Integer.parseInt(content.group(1)),
-                    Long.parseUnsignedLong(content.group(2), 16)));
+                    Long.parseUnsignedLong(content.group(2), 16),
+                    Long.parseUnsignedLong(content.group(3), 16)));
           }
         }
       }
@@ -45,39 +56,59 @@ public record DeferredEdits(Path directory, int schemaVersion, long schemaHash) 
     return marked;
   }
 
-  /** Does not fsync, because the caller publishes the whole directory. */
+  /** The caller publishes the whole directory, which makes a new marker durable. */
   void writeMarker() {
     try {
-      Files.writeString(
+      // Without truncation, a kill leaves either content. Both have the same length.
+      Files.write(
           directory.resolve(MARKER_NAME),
-          Text.format("%d %016x", schemaVersion, schemaHash) + "\n");
+          encodeMarker(),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.WRITE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Stays false on another branch of a forked chain of migrations. */
+  public byte[] encodeMarker() {
+    return (Text.format("%d %016x %016x", schemaVersion, schemaHash, rejectedHash) + "\n")
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
   public boolean isDue(ReplicaSchema schema) {
-    return schema.getSchemaHash(schemaVersion) == schemaHash && schema.findDrift().isEmpty();
+    return schema.getLatestVersion() >= schemaVersion
+        && !isIncompatible(schema)
+        && schema.findDrift().isEmpty();
+  }
+
+  private boolean isIncompatible(ReplicaSchema schema) {
+    return rejectedHash != 0 && schema.getSchemaHash(schemaVersion) == rejectedHash;
+  }
+
+  /** Returns the warning that a site shows while the marker exists. */
+  public String formatWarning(ReplicaSchema schema) {
+    return isIncompatible(schema)
+        ? Text.format(
+            "%1$s has unsent edits that this site cannot send, because schema version %2$d was published again with other effects; run 'syncline export %1$s FILE', apply the script, and delete %3$s",
+            directory, schemaVersion, directory.resolve(MARKER_NAME))
+        : Text.format(
+            "%s has unsent edits, which this site sends when it syncs with schema version %d and without drift",
+            directory, schemaVersion);
   }
 
   /**
    * Appends the edits to the sealed batches of {@code target}, with their original times, and
-   * deletes the marker. A repetition after a kill, or by another process, only duplicates edits.
+   * deletes the marker, or marks them as incompatible. A repetition after a kill, or by another
+   * process, only duplicates edits.
    *
    * @param clockCheck as in {@link Replica#sealEdits(Runnable)}
    */
   public void transferEdits(Replica target, Path scratchDirectory, Runnable clockCheck)
       throws IOException {
     Path marker = directory.resolve(MARKER_NAME);
-    if (Files.exists(marker)) {
-      copyEdits(target, scratchDirectory, clockCheck);
-      Files.deleteIfExists(marker);
+    if (!Files.exists(marker)) {
+      return;
     }
-  }
-
-  /** Like {@link #transferEdits}, but keeps the marker, because {@code target} can be a backup. */
-  public void copyEdits(Replica target, Path scratchDirectory, Runnable clockCheck) {
     Database database = target.getDatabase();
     Clock clock = target.getSchema().getClock();
     SalvageReport report = new SalvageReport();
@@ -92,10 +123,24 @@ public record DeferredEdits(Path directory, int schemaVersion, long schemaHash) 
       if (copy.replica().getOutbox().getEditCount() > 0) {
         report.addLoss("the unsent edits that drift withholds");
       }
-      new SealedBatchTransfer(copy, target, report).copyBatches();
+      RepublishedMigrations migrations =
+          new RepublishedMigrations(copy.replica(), target.getSchema(), schemaVersion);
+      if (!migrations.canTransferEdits()) {
+        new DeferredEdits(
+                directory,
+                schemaVersion,
+                schemaHash,
+                target.getSchema().getSchemaHash(schemaVersion))
+            .writeMarker();
+        return;
+      }
+      new SealedBatchTransfer(copy, target, report)
+          .setRepublishedHashes(migrations.getRepublishedHashes())
+          .copyBatches();
     }
     FileWarnings.recordReplacementLosses(
         database, directory, report.getLosses(), clock.getEpochMillis());
     target.makeDurable();
+    Files.deleteIfExists(marker);
   }
 }

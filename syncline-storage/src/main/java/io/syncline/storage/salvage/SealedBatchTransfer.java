@@ -35,6 +35,8 @@ final class SealedBatchTransfer {
 
   private boolean hasLostBatch;
 
+  private Map<Long, Long> republishedHashes = Map.of();
+
   /** A stream position at which a depot confirmed a batch. Without one, {@code offset} is -1. */
   private record Receipt(long sequence, long streamId, long offset) {}
 
@@ -45,6 +47,12 @@ final class SealedBatchTransfer {
     sourceBatches = copy.replica().getSealedBatches();
     targetBatches = target.getSealedBatches();
     applied = new AppliedBatches(target.getDatabase());
+  }
+
+  /** Maps schema hashes of the copy to those of equivalent migrations of the target. */
+  SealedBatchTransfer setRepublishedHashes(Map<Long, Long> hashes) {
+    republishedHashes = hashes;
+    return this;
   }
 
   void copyBatches() {
@@ -95,8 +103,10 @@ final class SealedBatchTransfer {
   private void appendBatch(Batch batch, Receipt receipt) {
     BatchHeader header = batch.header();
     ChainHead head = targetBatches.getChainHead();
+    long schemaHash = republishedHashes.getOrDefault(header.schemaHash(), header.schemaHash());
     boolean isLinked =
-        header.sequence() > head.sequence()
+        schemaHash == header.schemaHash()
+            && header.sequence() > head.sequence()
             && (head.hash().equals(header.predecessor())
                 || (!hasLostBatch && applied.isPredecessorApplied(header)));
     // No site applies a batch whose predecessor is lost. Applying its edits twice is harmless.
@@ -104,7 +114,8 @@ final class SealedBatchTransfer {
         isLinked
             ? batch
             : Batch.decode(
-                ByteSource.concatenate(header.withPredecessor(head).encode(), batch.body()));
+                ByteSource.concatenate(
+                    header.withPredecessor(head, schemaHash).encode(), batch.body()));
     targetBatches.appendBatch(linked, target.getSchema().getClock().getEpochMillis());
     if (isLinked) {
       targetBatches.recordReceipt(

@@ -75,6 +75,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   private boolean isDepotIsolated;
   private boolean isPushing;
   private boolean isReporting;
+  private boolean hasRetriedDeferredEdits;
 
   private long mergedByteCount;
   private long reportedPushByteCount = -1;
@@ -422,6 +423,10 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   }
 
   private void finishRoundIfDone() {
+    if (pullState == PullState.DONE && pushSender.isIdle() && !hasRetriedDeferredEdits) {
+      hasRetriedDeferredEdits = true; // The pull can have installed their schema version.
+      pushSender.pushDeferredEdits();
+    }
     if (pushSender.isIdle()) {
       pushEnd.complete(true);
     }

@@ -24,6 +24,10 @@ final class DeferredEditPoller {
     this.site = site;
   }
 
+  boolean hasPendingEdits() {
+    return pendingEdits != null && !pendingEdits.isEmpty();
+  }
+
   /**
    * Returns whether it may have sealed a batch. After a failure, the next connection tries again.
    */
@@ -33,6 +37,7 @@ final class DeferredEditPoller {
         pendingEdits = new ArrayList<>();
         pendingEdits.addAll(DeferredEdits.listMarked(site.getDirectory()));
       }
+
       List<DeferredEdits> dueEdits =
           pendingEdits.stream().filter(edits -> edits.isDue(replica.getSchema())).toList();
       pendingEdits.removeAll(dueEdits);

@@ -7,7 +7,6 @@ import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
-import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
@@ -16,6 +15,7 @@ import io.syncline.sync.control.ControlService;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteWarnings;
 import io.syncline.sync.wire.TrafficCounters;
 import java.util.Objects;
 import java.util.Optional;
@@ -172,11 +172,7 @@ public final class NodeServices {
           } else if (state.pendingEditCount() > 0) {
             status.setOldestUnsentMillis(readOldestUnsentMillis(opened));
           }
-          FileWarnings.listWarnings(
-                  opened.getDatabase(),
-                  opened.getSchema().getCatalog(),
-                  getClock().getEpochMillis())
-              .stream()
+          SiteWarnings.listWarnings(getSite(), opened).stream()
               .findFirst()
               .ifPresent(status::setWarning);
           return status.build();

@@ -49,7 +49,7 @@ final class PushReader {
   record PreparedPush(Push message, List<BatchHeader> headers, long byteCount) {}
 
   /** The next pushes, and the size of all batches found so far. */
-  record Page(List<PreparedPush> pushes, long listedByteCount) {}
+  record Page(List<PreparedPush> pushes, long listedByteCount, boolean hasDeferredEdits) {}
 
   /** Takes how much of each batch the depot has from an interrupted push. */
   PushReader(
@@ -89,7 +89,7 @@ final class PushReader {
     if (!pushes.isEmpty()) {
       pushes.set(0, addRestampedRanges(replica, pushes.get(0)));
     }
-    return new Page(pushes, listedByteCount);
+    return new Page(pushes, listedByteCount, deferredEdits.hasPendingEdits());
   }
 
   /** The ranges reach the depot no later than the batches that they describe. */

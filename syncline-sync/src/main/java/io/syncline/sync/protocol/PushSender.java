@@ -50,6 +50,7 @@ public final class PushSender {
   private CompletableFuture<Boolean> lastStore = CompletableFuture.completedFuture(true);
   private boolean isStopped;
   private boolean hasFailed;
+  private boolean hasDeferredEdits;
 
   /** The depot's side. */
   public interface Target {
@@ -105,6 +106,13 @@ public final class PushSender {
   public void pushAllBatches() {
     isListRequested = true;
     pushNewEdits();
+  }
+
+  /** Calls {@link #pushNewEdits} if the last read found deferred edits that were not yet due. */
+  public void pushDeferredEdits() {
+    if (hasDeferredEdits) {
+      pushNewEdits();
+    }
   }
 
   public void receiveReceipt(Receipt receipt) {
@@ -197,6 +205,7 @@ public final class PushSender {
 
   private void sendPage(PushReader.Page page) {
     totalByteCount = page.listedByteCount();
+    hasDeferredEdits = page.hasDeferredEdits();
     isListRequested |= !page.pushes().isEmpty();
     for (PushReader.PreparedPush push : page.pushes()) {
       if (!isStopped) {

@@ -63,37 +63,17 @@ public final class Backup {
                 DatabaseFiles.copyPages(database, scratch.path().resolve(source.getFileName()));
               }
             }
-            SiteLayout copy = new SiteLayout(scratch.path());
-            checkRestorable(site, copy);
-            for (DeferredEdits edits : deferredEdits) {
-              copyDeferredEdits(edits, copy, site.getClock());
-            }
+            checkRestorable(site, new SiteLayout(scratch.path()));
             writer.addFile(IDENTITY_ENTRY, layout.getIdentityFile());
             for (Path source : sources) {
               writer.addFile(getEntryName(source), scratch.path().resolve(source.getFileName()));
             }
             DropArchiveEntries.addEntries(writer, layout.getDropArchiveDirectory(), scratch.path());
+            for (DeferredEdits edits : deferredEdits) {
+              DeferredEditEntries.addEntries(writer, edits, scratch.path());
+            }
           });
     }
-  }
-
-  private static void copyDeferredEdits(DeferredEdits edits, SiteLayout copy, Clock clock)
-      throws IOException {
-    String reason = "the site has drift or lacks their schemaVersion=" + edits.schemaVersion();
-    try (Replica replica = Replica.open(copy.getDatabaseFile(), clock)) {
-      if (edits.isDue(replica.getSchema())) {
-        edits.copyEdits(
-            replica, Files.createTempDirectory(copy.directory(), "deferred-"), () -> {});
-        return;
-      }
-    } catch (SynclineException e) {
-      reason = String.valueOf(e.getMessage());
-    }
-    LoggerFactory.getLogger(Backup.class)
-        .warn(
-            "the backup lacks the unsent edits in {}, so copy that directory too: {}",
-            edits.directory(),
-            reason);
   }
 
   /** Fails if a restore would reject {@code copy}. A damaged log is fetched again from peers. */
@@ -172,6 +152,11 @@ public final class Backup {
     DropArchiveEntries.moveMissingFiles(
         staged.getDropArchiveDirectory(), layout.getDropArchiveDirectory());
     DurableFiles.publishDirectory(previous.directory(), replaced.directory());
+    DeferredEditEntries.publishDirectories(
+        DeferredEdits.listMarked(staged.directory()).stream()
+            .map(DeferredEdits::directory)
+            .toList(),
+        layout);
     for (Path database : databases) {
       replacement
           .lockDatabase(database)
@@ -190,6 +175,7 @@ public final class Backup {
   private static void extractSite(Path directory, Path file, Clock clock) {
     try (SiteSetup setup = SiteSetup.beginSetup(directory)) {
       Path stagingDirectory = setup.getLayout().getSnapshotDirectory();
+      List<Path> deferredDirectories = new ArrayList<>();
       byte[] identity =
           ArchiveReader.readArchive(
               file,
@@ -202,6 +188,8 @@ public final class Backup {
                   }
                 }
                 DropArchiveEntries.extractEntries(reader, stagingDirectory);
+                deferredDirectories.addAll(
+                    DeferredEditEntries.extractEntries(reader, stagingDirectory, content));
                 return content;
               });
       try (Replica replica = Replica.open(setup.getLayout().getDatabaseFile(), clock)) {
@@ -227,6 +215,7 @@ public final class Backup {
           ControlStore.open(setup.getLayout().getControlFile(), credentials, clock)) {
         store.markRestored();
       }
+      DeferredEditEntries.publishDirectories(deferredDirectories, setup.getLayout());
       setup.commitSite(credentials, clock).close();
     }
   }

@@ -1,0 +1,121 @@
+package io.syncline.cli;
+
+import static io.syncline.cli.cluster.LocalCluster.HEADQUARTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The unsent edits that {@code restore} cannot copy into the backup at once. */
+class DeferredEditsTest {
+  private static final String ADD_NOTE_SQL = "ALTER TABLE job ADD note TEXT;";
+
+  @TempDir Path root;
+  private TestFleet fleet;
+  private String backupFile;
+
+  @BeforeEach
+  void startFleet() throws IOException {
+    fleet =
+        new TestFleet(
+            root,
+            "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT); INSERT INTO job VALUES (1, 'new');");
+    fleet.addDevices("ana");
+    backupFile = root.resolve("site.backup").toString();
+  }
+
+  @AfterEach
+  void stopFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE job SET state = upper(state);",
+        "CREATE TABLE kind(id INTEGER PRIMARY KEY); INSERT INTO kind VALUES (1);"
+      })
+  void sendsEditsUnderRepublishedMigration(String otherSql) throws IOException {
+    republishAfterRestore(ADD_NOTE_SQL + otherSql, ADD_NOTE_SQL + otherSql);
+
+    TestFleet.waitUntil(
+        "ana has the edit",
+        () -> {
+          fleet.tryCommand("sync", "ana");
+          return fleet.queryValue("ana", "SELECT state FROM job").equals("done");
+        });
+    assertThat(fleet.queryValue("ana", "SELECT note FROM job")).isEqualTo("saved");
+    assertThat(readWarnings(HEADQUARTERS)).doesNotContain("replaced-1 has unsent edits");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE job ADD city TEXT;",
+        ADD_NOTE_SQL + "INSERT INTO job(id) VALUES (2);"
+      })
+  void reportsEditsThatDoNotFitRepublishedMigration(String sql) throws IOException {
+    republishAfterRestore(ADD_NOTE_SQL, sql);
+
+    TestFleet.waitUntil(
+        "status advises an export", () -> readWarnings(HEADQUARTERS).contains("cannot send"));
+    fleet.syncDevices("ana");
+    assertThat(fleet.queryValue("ana", "SELECT state FROM job WHERE id = 1")).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ana", "new-disk"})
+  void firstSyncSendsEditsThatBackupHoldsDeferred(String targetName) throws IOException {
+    fleet.executeDirectly("ana", "ALTER TABLE job ADD extra");
+    fleet.runCommand("backup", "ana", backupFile);
+    fleet.runCommand("repair", "ana");
+    fleet.publishMigration(ADD_NOTE_SQL);
+    fleet.syncDevices("ana");
+    fleet.runCommand("sql", "ana", "UPDATE job SET note = 'saved'");
+    fleet.runCommand("restore", "ana", backupFile);
+    fleet.runCommand("backup", "ana", backupFile);
+    Files.delete(root.resolve("ana/replaced-1/unsent-edits"));
+
+    fleet.runCommand("restore", targetName, backupFile);
+    fleet.runCommand("repair", targetName);
+
+    assertThat(readWarnings(targetName)).contains("has unsent edits");
+    assertThat(
+            fleet
+                .readReport(
+                    "export", targetName + "/replaced-1", root.resolve("unsent.sql").toString())
+                .required("edit_count")
+                .asInt())
+        .isOne();
+    fleet.syncDevices(targetName);
+    assertThat(fleet.readReport("status", targetName).required("pending_edit_count").asInt())
+        .isZero();
+    assertThat(fleet.queryValue(targetName, "SELECT note FROM job")).isEqualTo("saved");
+  }
+
+  private void republishAfterRestore(String lostSql, String republishedSql) throws IOException {
+    fleet.runCommand("backup", HEADQUARTERS, backupFile);
+    fleet.publishMigration(lostSql);
+    fleet.killNode(HEADQUARTERS);
+    fleet.runCommand("sql", HEADQUARTERS, "UPDATE job SET state = 'done', note = 'saved'");
+    fleet.runCommand("restore", HEADQUARTERS, backupFile);
+    Files.writeString(root.resolve("migrations/V2__change.sql"), republishedSql);
+    fleet.runCommand(
+        "migrate",
+        HEADQUARTERS,
+        root.resolve("migrations").toString(),
+        "--yes",
+        "--assume-current");
+    fleet.getCluster().startDepot(HEADQUARTERS);
+  }
+
+  private String readWarnings(String name) {
+    return fleet.readReport("status", name).required("warnings").toString();
+  }
+}

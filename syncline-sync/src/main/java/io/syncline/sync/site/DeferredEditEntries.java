@@ -1,0 +1,82 @@
+package io.syncline.sync.site;
+
+import io.syncline.storage.salvage.DeferredEdits;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.sqlite.StorageException;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Carries each {@code replaced-N} with {@link DeferredEdits} in a backup, without its log. */
+final class DeferredEditEntries {
+  private static final String ENTRY_PREFIX = "replaced/";
+  private static final String MARKER_ENTRY = ENTRY_PREFIX + DeferredEdits.MARKER_NAME;
+  private static final List<String> DATABASE_NAMES = List.of("data.db", "control.db");
+
+  private DeferredEditEntries() {}
+
+  /** A running site can have deleted the marker of {@code edits} since it was listed. */
+  static void addEntries(ArchiveWriter writer, DeferredEdits edits, Path scratchDirectory)
+      throws IOException {
+    writer.addBytes(MARKER_ENTRY, edits.encodeMarker());
+    for (String name : DATABASE_NAMES) {
+      Path file = edits.directory().resolve(name);
+      if (Files.exists(file)) {
+        Path copy = scratchDirectory.resolve("replaced.db");
+        writer.addFile(ENTRY_PREFIX + name, tryCopyPages(file, copy) ? copy : file);
+        DatabaseFiles.deleteDatabase(copy);
+      }
+    }
+  }
+
+  /** Returns false if {@code file} is corrupt. */
+  private static boolean tryCopyPages(Path file, Path copy) {
+    try (Database database = Database.openReadOnly(file)) {
+      DatabaseFiles.copyPages(database, copy);
+      return true;
+    } catch (StorageException e) {
+      if (!e.isCorrupt()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Returns the subdirectories of {@code stagingDirectory} that it has filled. */
+  static List<Path> extractEntries(ArchiveReader reader, Path stagingDirectory, byte[] identity)
+      throws IOException {
+    List<Path> directories = new ArrayList<>();
+    while (reader.isAtEntry(MARKER_ENTRY)) {
+      Path directory = stagingDirectory.resolve("replaced-" + directories.size());
+      DurableFiles.deleteRecursively(directory);
+      reader.extractFile(
+          MARKER_ENTRY, directory.resolve(DeferredEdits.MARKER_NAME), TransferProgress.NONE);
+      for (String name : DATABASE_NAMES) {
+        if (reader.isAtEntry(ENTRY_PREFIX + name)) {
+          reader.extractFile(ENTRY_PREFIX + name, directory.resolve(name), TransferProgress.NONE);
+        }
+      }
+      DurableFiles.writePrivateFile(
+          new SiteLayout(directory).getIdentityFile(), output -> output.write(identity));
+      directories.add(directory);
+    }
+    return directories;
+  }
+
+  /** Moves each of {@code directories} to an unused {@code replaced-N} of {@code layout}. */
+  static void publishDirectories(List<Path> directories, SiteLayout layout) {
+    try {
+      for (Path directory : directories) {
+        DurableFiles.publishDirectory(directory, layout.findUnusedDirectory("replaced"));
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("restore into", layout.directory(), e);
+    }
+  }
+}

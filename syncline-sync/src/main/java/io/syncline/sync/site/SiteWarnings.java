@@ -1,0 +1,30 @@
+package io.syncline.sync.site;
+
+import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.salvage.DeferredEdits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What the user of a site should know, although sync continues. */
+public final class SiteWarnings {
+  private SiteWarnings() {}
+
+  /** Returns the most urgent warning first. */
+  public static List<String> listWarnings(Site site, Replica replica) {
+    List<String> warnings = new ArrayList<>();
+    try {
+      DeferredEdits.listMarked(site.getDirectory())
+          .forEach(edits -> warnings.add(edits.formatWarning(replica.getSchema())));
+    } catch (IOException e) {
+      warnings.add("cannot check for the unsent edits that a restore has deferred: " + e);
+    }
+    warnings.addAll(
+        FileWarnings.listWarnings(
+            replica.getDatabase(),
+            replica.getSchema().getCatalog(),
+            site.getClock().getEpochMillis()));
+    return warnings;
+  }
+}
