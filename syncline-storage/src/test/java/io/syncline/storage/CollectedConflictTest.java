@@ -16,6 +16,7 @@ import io.syncline.storage.conflict.Completeness;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.row.Horizon;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -287,6 +288,22 @@ class CollectedConflictTest {
     new Conflicts(ana.getDatabase()).purgeConflicts(nowMillis - Conflicts.RETENTION_MILLIS);
 
     assertThat(queryRows(ana, "SELECT kind FROM _syncline_conflict")).hasSize(expectedCount);
+  }
+
+  @Test
+  void listsUpdateOfACopyAsDeletedAfterTheTombstoneIsCollected() {
+    mergeBatches(ben, sealBatch(ana));
+    Path copyFile = directory.resolve("copy.db");
+    DatabaseFiles.copyPages(ana.getDatabase(), copyFile);
+    mergeBatches(ana, fleet.commitBatch(ben, DELETE_SQL));
+    collectClocksAfter(ana, 11);
+
+    try (Replica copy = Replica.open(copyFile, fleet)) {
+      mergeBatches(ana, fleet.commitBatch(copy, UPDATE_SQL));
+    }
+
+    assertThat(ana.getStatus().quarantinedEditCount()).isZero();
+    assertThat(listLostStates()).containsExactly("'billed','deleted'");
   }
 
   @Test

@@ -28,7 +28,8 @@ public final class PendingUpdates {
       "(coalesce(_syncline_pending_update.clock > (SELECT min(min_clock) FROM _syncline_held), 0)"
           + " OR EXISTS (SELECT 1 FROM _syncline_conflict AS own"
           + " WHERE (own.table_id, own.row_key, own.clock) = (_syncline_pending_update.table_id,"
-          + " _syncline_pending_update.row_key, _syncline_pending_update.clock) AND own.winner_clock IS NULL))";
+          + " _syncline_pending_update.row_key, _syncline_pending_update.clock) AND own.winner_clock IS NULL"
+          + " AND own.kind != 'deleted'))";
 
   /** The FROM and WHERE clauses of the listed updates. */
   public static final String LISTED_SQL = " FROM " + TABLE + " WHERE " + IS_LISTED_SQL + " ";

@@ -11,6 +11,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
 import io.syncline.storage.conflict.SiteWrite.Loss;
+import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.StoredRows;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * call must precede the write of its row, because the table holds the value that loses.
  */
 public final class ConflictDetector {
+  private final Database database;
   private final Table table;
   private final Context context;
   private final StoredRows storedRows;
@@ -96,6 +98,7 @@ public final class ConflictDetector {
       StoredRows storedRows,
       InternalRowWriter writer,
       Context context) {
+    this.database = database;
     this.table = table;
     this.context = context;
     this.storedRows = storedRows;
@@ -339,8 +342,18 @@ public final class ConflictDetector {
           && restoredEdits.mayBeEditOfOriginal(time, loss.winnerTime())) {
         loss = new Loss(Conflict.Kind.UNDETERMINED, loss.winnerTime());
       }
+      if (isReceived
+          && new Loss(Conflict.Kind.UNDETERMINED, null).equals(loss)
+          && mayHaveCollectedDelete(writes.get(index).cell())) {
+        loss = new Loss(Conflict.Kind.DELETED, null);
+      }
       storeLoss(merged, writes.get(index), loss);
     }
+  }
+
+  /** The row of a copy's update can have been deleted before the horizon, if it existed by then. */
+  private boolean mayHaveCollectedDelete(Cell update) {
+    return update.replacedTime().clock() < Horizon.readHorizon(database).clock();
   }
 
   /** The list stores no author, so a write is a migration's if a row state names it as one. */
