@@ -6,8 +6,9 @@
 
 **Cause.** An only depot verifies itself, and that made its refusal count.
 
-**Fix.** A refusal counts only if another site has confirmed that boot of the depot, [before or afterwards](clock12-refusal-lost-on-failover.md).
+**Fix.** A depot that returns from a restart with the refused time [disputes its refusals](clock21-refusal-lost-in-depot-reboot.md).
+The first fix counted only confirmed boots, and left a fast tablet its advantage.
 
-**Cost.** If no device passes a check during that boot, and a reboot hides the correction of a tablet that really was fast, its edits keep their times.
+**Cost.** A correction during a longer outage is not recognized.
 
 **Tests.** `RebootedClockTest`; `repro/history/wrong_refusal_survives_depot_reboot.py`.

@@ -6,9 +6,8 @@
 
 **Cause.** A pause that stops both of the depot's clocks leaves it confirmed. [Slewing](clock3-slewed-correction.md) was assumed unless the laptop's uptime contradicted it.
 
-**Fix.** Slewing is assumed only if the device's own uptime has measured the error too.
+**Fix.** After a [disputed](clock21-refusal-lost-in-depot-reboot.md) refusal, slewing is assumed only if the device's own uptime has measured the error too.
 
-**Cost.** A tablet that boots fast and is slewed has the same readings as that laptop, and keeps its advantage.
-Moving correct edits is worse, and one paused depot would do it to every rebooted device.
+**Cost.** A paused depot that meets only one rebooted device before it is slewed has no evidence for a dispute, and that device's edits move back.
 
 **Tests.** `RestampingTest`; `repro/history/paused_depot_refusal_counts_as_slewing.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** `StepSolver` explained the correction by one step after the last edit.
 
-**Fix.** `SlewSolver` lowers the error in four levels. It ends at the passed check, or when chrony's default rate would have removed it since the last refusal.
+**Fix.** `SlewSolver` lowers the error in four levels. It ends at the passed check.
 
-**Cost.** No reading shows when slewing ran. If it starts later or runs slower, edits made long after the last refusal keep a part of the error.
+**Cost.** No reading shows when slewing ran. Edits made long before that check [still move back](clock25-late-slewing.md), by at most the refused offset.
 
 **Tests.** `RestampingTest`; `repro/history/slewing_moves_edit_beyond_error.py`.

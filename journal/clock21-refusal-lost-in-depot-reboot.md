@@ -6,8 +6,12 @@
 
 **Cause.** No site confirmed that boot of the depot.
 
-**Fix.** None is possible. In [the opposite case](clock13-wrong-refusal-after-reboot.md) the depot boots two hours later and two hours slow, and the device is correct.
-Every stored reading is equal. A wrong depot is never confirmed and a correct one usually is, so an unconfirmed boot suggests a wrong depot.
-Counting its refusals would move the correct edits of every device that it refused.
+**Fix.** A fast clock's refusal now counts unless the depot's clock is disputed; before, it needed a confirmation.
+`ClockDisputes` publishes the boots in which other sites, a step, or a restart at the refused time contradict that clock.
 
-**Tests.** `repro/history/refusal_lost_in_depot_reboot.py`, an expected failure.
+**Cost.** [The opposite case](clock13-wrong-refusal-after-reboot.md) can leave equal readings: a depot boots two hours slow, refuses one rebooted device,
+meets no other site, and is corrected while switched off for over 15 minutes. If that device also reboots before its next sync, its correct edits move back
+by the refused offset, which `status` lists. No rule serves both histories, and the promise that a fast clock gains nothing decides.
+`log.db` gains the table `refused_clock`, which a depot updates once a minute after a refusal.
+
+**Tests.** `RebootedClockTest`; `repro/history/refusal_lost_in_depot_reboot.py`.

@@ -6,7 +6,10 @@
 
 **Cause.** No site had confirmed the depot's clock when the tablet sealed.
 
-**Fix.** None. The readings equal those of [a correct device and a slow depot](clock21-refusal-lost-in-depot-reboot.md).
-Waiting for that depot would let one lost depot stop the device's sync.
+**Fix.** The refusal says whether the depot's clock is [disputed](clock21-refusal-lost-in-depot-reboot.md), and counts if it is not.
+Waiting for that depot instead would let one lost depot stop the device's sync.
 
-**Tests.** `repro/history/refusal_of_isolated_depot_lost.py`, an expected failure.
+**Cost.** The first rebooted device that a slow, isolated depot refuses has the same readings. Its edits move back if it reboots
+and syncs elsewhere before the dispute has spread.
+
+**Tests.** `RebootedClockTest`; `repro/history/refusal_of_isolated_depot_lost.py`.

@@ -6,10 +6,10 @@
 
 **Cause.** Slewing changes the uptime too, so the clock seemed unmoved and the depot wrong.
 
-**Fix.** A confirmed depot's refusal counts without a step if slewing can explain it: nine times the error has passed, and the device's own uptime shows the error too.
-A clock that boots fast [keeps its advantage](clock18-paused-depot-refusal.md): `repro/history/slewed_boot_error_keeps_advantage.py`, an expected failure.
+**Fix.** A refusal counts without a step if slewing can explain it: nine times the error has passed, and the device's own uptime shows the error too.
+After a reboot no uptime can, so the refusal must be [undisputed](clock21-refusal-lost-in-depot-reboot.md).
 Of a series of refusals the first is now kept, since the last one measures only the rest of the error.
 
-**Cost.** Edits made during the slewing move back by [an estimate](clock20-edits-after-slewing.md), which can exceed their error.
+**Cost.** Edits made during the slewing move back by [an upper bound](clock25-late-slewing.md), which can exceed their error.
 
-**Tests.** `RestampingTest`; `repro/history/slewed_correction_keeps_advantage.py`.
+**Tests.** `RestampingTest`, `RestampingFuzzTest`; `repro/history/slewed_correction_keeps_advantage.py`, `repro/history/slewed_boot_error_keeps_advantage.py`.

@@ -53,7 +53,7 @@ final class RecoverCommand extends SiteCommand {
     } catch (ClockSkewException skew) {
       clockSteps.checkNoStep();
       outbox.recordProvisionalRefusal(
-          skew.getOffsetMillis(), skew.isPeerConfirmed(), skew.getPeerSample());
+          skew.getOffsetMillis(), skew.getEventKind(), skew.getPeerSample());
     }
   }
 }

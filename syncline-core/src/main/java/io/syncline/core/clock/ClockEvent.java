@@ -15,12 +15,24 @@ public record ClockEvent(long sequence, Kind kind, ClockSample sample, long offs
     READING,
     /** A failed clock check against a depot whose own clock is verified. */
     REFUSAL,
-    /** A refusal by a depot whose uptime connected it to a confirmed time, without slewing. */
+    /** A refusal by a depot whose clock is confirmed and undisputed. */
     CONFIRMED_REFUSAL,
+    /** A fast clock's refusal by a depot whose clock is neither confirmed nor disputed. */
+    UNDISPUTED_REFUSAL,
     /** A failed clock check that counts as a reading until the depot's clock is confirmed. */
     UNCONFIRMED_REFUSAL,
     /** A passed clock check. */
-    ACCEPTANCE
+    ACCEPTANCE;
+
+    /** Returns whether this is a refusal by a depot with no evidence against its clock. */
+    public boolean isUndisputed() {
+      return this == CONFIRMED_REFUSAL || this == UNDISPUTED_REFUSAL;
+    }
+
+    /** Returns whether this is a refusal by a depot whose clock no other site has confirmed. */
+    public boolean isUnconfirmed() {
+      return this == UNCONFIRMED_REFUSAL || this == UNDISPUTED_REFUSAL;
+    }
   }
 
   /** Returns the offset that this check implies at {@code later}, if the uptime connects them. */
@@ -40,6 +52,6 @@ public record ClockEvent(long sequence, Kind kind, ClockSample sample, long offs
 
   /** Returns whether this is a refusal that counts as a measurement of the clock's error. */
   boolean isRefusal() {
-    return kind == Kind.REFUSAL || kind == Kind.CONFIRMED_REFUSAL;
+    return kind == Kind.REFUSAL || kind.isUndisputed();
   }
 }

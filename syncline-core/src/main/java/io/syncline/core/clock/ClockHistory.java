@@ -46,20 +46,28 @@ public final class ClockHistory {
     isAfterEvent = true;
   }
 
-  /** An unconfirmed refusal counts if this site's own uptime has measured the same offset. */
+  /**
+   * If this site's own uptime has measured an offset, an unconfirmed refusal counts exactly if it
+   * has the same one. Otherwise it does not count if it is dated before {@link #lastAcceptance}.
+   */
   private ClockEvent confirmByUptime(ClockEvent event) {
+    if (!event.kind().isUnconfirmed() || lastAcceptance == null) {
+      return event;
+    }
+    OptionalLong predictedMillis = lastAcceptance.predictOffset(event.sample());
+    if (predictedMillis.isEmpty() && !isDatedAfter(lastAcceptance, event)) {
+      return event;
+    }
     boolean isConfirmed =
-        event.kind() == Kind.UNCONFIRMED_REFUSAL
-            && lastAcceptance != null
-            && lastAcceptance.predictOffset(event.sample()).stream()
-                .anyMatch(
-                    millis ->
-                        Math.abs(millis - event.offsetMillis())
-                            <= StepSolver.MATCH_TOLERANCE_MILLIS);
-    return isConfirmed
-        ? new ClockEvent(
-            event.sequence(), Kind.CONFIRMED_REFUSAL, event.sample(), event.offsetMillis())
-        : event;
+        predictedMillis.stream()
+            .anyMatch(
+                millis ->
+                    Math.abs(millis - event.offsetMillis()) <= StepSolver.MATCH_TOLERANCE_MILLIS);
+    return new ClockEvent(
+        event.sequence(),
+        isConfirmed ? Kind.CONFIRMED_REFUSAL : Kind.UNCONFIRMED_REFUSAL,
+        event.sample(),
+        event.offsetMillis());
   }
 
   /**
@@ -116,15 +124,16 @@ public final class ClockHistory {
   }
 
   /**
-   * Returns whether slewing explains that a clock passed {@code acceptance} without a step. The
-   * uptime since {@code previousCheck} must show the error too, because a depot that was paused
-   * refuses a correct clock with the same readings.
+   * Returns whether slewing explains that a clock passed {@code acceptance} without a step. A depot
+   * that was paused refuses a correct clock with the same readings. So the uptime since {@code
+   * previousCheck} must show the error too, or after a reboot the refusal must be undisputed.
    */
   private static boolean isSlewed(
       @Nullable ClockEvent previousCheck, ClockEvent refusal, ClockEvent acceptance) {
-    return refusal.kind() == Kind.CONFIRMED_REFUSAL
-        && previousCheck != null
-        && isOffsetPredicted(previousCheck, refusal)
+    return previousCheck != null
+        && (previousCheck.predictOffset(refusal.sample()).isPresent()
+            ? isOffsetPredicted(previousCheck, refusal)
+            : refusal.kind().isUndisputed() && refusal.offsetMillis() > 0)
         && !isDatedAfter(previousCheck, refusal)
         && ClockSample.canSlew(
             refusal.offsetMillis() - acceptance.offsetMillis(),

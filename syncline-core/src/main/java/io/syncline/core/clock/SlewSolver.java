@@ -6,13 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Estimates the decreasing error of a fast clock between its last refusal and the check that it
- * passed without a step. The slewing is assumed to have started by the time of the refusal.
+ * Bounds the decreasing error of a fast clock between its last refusal and the check that it passed
+ * without a step. No reading shows when the slewing ran, so it is assumed to be as late and as fast
+ * as possible, which gives each edit its earliest true time.
  */
 final class SlewSolver {
-  /** By default chrony slews a clock by one part in this many. */
-  private static final long DEFAULT_SLEW_DIVISOR = 12;
-
   /** The error is rounded up to this many levels, because depots store few corrections per site. */
   private static final long LEVEL_COUNT = 4;
 
@@ -33,10 +31,8 @@ final class SlewSolver {
     List<Gap> gaps = spans.stream().flatMap(span -> span.gaps.stream()).toList();
     long endOffsetMillis = Math.max(0, spans.get(spans.size() - 1).end.offsetMillis());
     long remainingMillis =
-        Math.min(
-            startErrorMillis * DEFAULT_SLEW_DIVISOR - startErrorMillis,
-            gaps.stream().mapToLong(gap -> gap.wallMillis).sum()
-                + endOffsetMillis * ClockSample.SLEW_DIVISOR);
+        gaps.stream().mapToLong(gap -> gap.wallMillis).sum()
+            + endOffsetMillis * ClockSample.SLEW_DIVISOR;
     List<ClockCorrection> corrections = new ArrayList<>();
     for (Gap gap : gaps) {
       // remainingMillis is wall time, which omits the error that the slewing removes.

@@ -52,11 +52,11 @@ class RebootedClockTest extends SimulatedFleetTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2, -2, -100_000})
-  void rebootedFleetAcceptsEditsDespiteOneWrongDepot(int errorHours) {
+  @CsvSource({"0, 0", "2, 0", "-2, 0", "-100000, 0", "0, 12", "2, 12", "-2, 12", "-100000, 12"})
+  void rebootedFleetAcceptsEditsDespiteOneWrongDepot(int errorHours, int outageHours) {
     SimulatedSite wrongDepot = addDepots(3);
     fleet.getSites().forEach(fleet::stopSite);
-    fleet.skipTime(Duration.ofHours(12));
+    fleet.skipTime(Duration.ofHours(outageHours));
     fleet
         .getSites()
         .forEach(
@@ -106,6 +106,59 @@ class RebootedClockTest extends SimulatedFleetTestBase {
     rebootSite(headquarters, Duration.ZERO);
     commitSql(laptop, "UPDATE job SET state = 'early'");
     commitSql(tablet, "UPDATE job SET state = 'late'");
+
+    assertLaterEditWinsAfterTabletReboots();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void undisputedRefusalCountsWithoutConfirmation(int depotCount) {
+    SimulatedSite depot = addDepots(depotCount);
+    fleet.getDepots().forEach(fleet::stopSite);
+    rebootSite(depot, Duration.ZERO);
+    refuseFastTablet(depot);
+    commitSql(tablet, "UPDATE job SET state = 'after the refusal'");
+    commitSql(laptop, "UPDATE job SET state = 'other'");
+    commitSql(laptop, "UPDATE job SET state = 'late'");
+    fleet.stopSite(depot);
+    fleet.skipTime(Duration.ofHours(12));
+    rebootSite(headquarters, Duration.ZERO);
+    if (depotCount > 1) {
+      fleet.startSite(fleet.getDepots().get(1));
+    }
+    rebootSite(tablet, Duration.ZERO);
+    fleet.getScheduler().runFor(60_000);
+
+    syncDevice(tablet, headquarters);
+    syncDevice(laptop, headquarters);
+
+    assertThat(readJobs(laptop)).containsExactly("pump=late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reboot", "step", "second device"})
+  void disputedRefusalMovesNothing(String evidence) {
+    fleet.skipTime(Duration.ofHours(12));
+    rebootSite(tablet, Duration.ZERO);
+    rebootSite(laptop, Duration.ZERO);
+    rebootSite(headquarters, TWO_HOURS.negated());
+    commitSql(laptop, "UPDATE job SET state = 'early'");
+    commitSql(tablet, "UPDATE job SET state = 'late'");
+    assertThatThrownBy(() -> syncDevice(tablet)).isInstanceOf(ClockSkewException.class);
+    if (evidence.equals("reboot")) {
+      fleet.getScheduler().runFor(10_000);
+      fleet.stopSite(headquarters);
+      fleet.startSite(headquarters);
+      fleet.skipTime(Duration.ofHours(5));
+    } else if (evidence.equals("step")) {
+      setClockOffset(headquarters, Duration.ZERO);
+    } else {
+      assertThatThrownBy(() -> syncDevice(laptop)).isInstanceOf(ClockSkewException.class);
+    }
+    fleet.getScheduler().runFor(10_000);
+    fleet.stopSite(headquarters);
+    fleet.skipTime(Duration.ofMinutes(evidence.equals("reboot") ? 3 : 720));
+    rebootSite(headquarters, Duration.ZERO);
 
     assertLaterEditWinsAfterTabletReboots();
   }

@@ -37,13 +37,20 @@ final class LogSchema {
         kind INTEGER NOT NULL, epoch_millis INTEGER NOT NULL, source_id INTEGER NOT NULL,
         record BLOB NOT NULL, UNIQUE(kind, site_id));
       CREATE TABLE IF NOT EXISTS clock_agreement(id INTEGER PRIMARY KEY, epoch_millis INTEGER);
+      CREATE TABLE IF NOT EXISTS refused_clock(
+        id INTEGER PRIMARY KEY, wall_millis INTEGER NOT NULL, origin_id INTEGER NOT NULL,
+        uptime_millis INTEGER NOT NULL);
       """;
 
   private LogSchema() {}
 
   static void prepareTables(Database database) {
     long formatVersion = database.queryLong("PRAGMA user_version");
-    if (formatVersion < FORMAT_VERSION) {
+    // Release 0.2.0 wrote this version without refused_clock.
+    if (formatVersion < FORMAT_VERSION
+        || (formatVersion == FORMAT_VERSION
+            && database.queryLong("SELECT 1 FROM sqlite_schema WHERE name = 'refused_clock'")
+                == 0)) {
       database.runInTransaction(
           () -> database.executeScript(TABLES + "PRAGMA user_version = " + FORMAT_VERSION));
     } else if (formatVersion != FORMAT_VERSION) {

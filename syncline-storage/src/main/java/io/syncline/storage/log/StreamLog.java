@@ -1,7 +1,9 @@
 package io.syncline.storage.log;
 
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.time.Clock;
+import io.syncline.core.time.Uptime;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.Map;
@@ -265,6 +267,21 @@ public final class StreamLog implements AutoCloseable {
   public Optional<Hash> findHeadHash(long streamId, long offset) {
     Head head = readHead(streamId);
     return Optional.ofNullable(head.offset() == offset ? head.hash() : null);
+  }
+
+  /** Returns the wall time of the last refused device's clock, with this depot's uptime. */
+  public Optional<ClockSample> findRefusedClock() {
+    return database.queryFirst(
+        "SELECT wall_millis, origin_id, uptime_millis FROM refused_clock",
+        row -> new ClockSample(row.getLong(0), new Uptime(row.getLong(1), row.getLong(2))));
+  }
+
+  public void recordRefusedClock(ClockSample sample) {
+    database.execute(
+        "REPLACE INTO refused_clock VALUES(1, ?, ?, ?)",
+        sample.wallMillis(),
+        sample.uptime().originId(),
+        sample.uptime().millis());
   }
 
   public void recordClockAgreement(long epochMillis) {

@@ -318,24 +318,26 @@ public final class Outbox {
   }
 
   /**
-   * Like {@link #recordClockRefusal}, but a confirmed refusal also counts if slewing corrects the
-   * clock.
+   * Like {@link #recordClockRefusal}, for any {@code kind} of refusal.
    *
-   * @param depotSample if not null, {@link #resolveProvisionalRefusals} can overrule {@code
-   *     isDepotClockConfirmed}
+   * @param depotSample if not null, {@link #disputeRefusals} and {@link
+   *     #resolveProvisionalRefusals} can change {@code kind}
    */
   public void recordProvisionalRefusal(
-      long offsetMillis, boolean isDepotClockConfirmed, @Nullable ClockSample depotSample) {
+      long offsetMillis, ClockEvent.Kind kind, @Nullable ClockSample depotSample) {
     database.runInTransaction(
         () -> {
           clockSamples.setRefusal(offsetMillis);
-          clockSamples.recordEvent(
-              isDepotClockConfirmed
-                  ? ClockEvent.Kind.CONFIRMED_REFUSAL
-                  : ClockEvent.Kind.UNCONFIRMED_REFUSAL,
-              offsetMillis,
-              depotSample);
+          clockSamples.recordEvent(kind, offsetMillis, depotSample);
         });
+  }
+
+  /**
+   * Records that the depot's clock was disputed during the boot {@code depotOriginId}. Call it
+   * before {@link #resolveProvisionalRefusals}.
+   */
+  public void disputeRefusals(long depotOriginId) {
+    new ProvisionalRefusals(database).disputeRefusals(depotOriginId);
   }
 
   /** Returns the uptime origins of the depots whose refusals are still provisional. */

@@ -73,12 +73,13 @@ final class ProvisionalRefusals {
    */
   void resolveRefusals(ClockSample confirmedSample) {
     for (Refusal refusal : listRefusals()) {
-      if (refusal.kind == Kind.UNCONFIRMED_REFUSAL
+      boolean isUnconfirmed = refusal.kind.isUnconfirmed();
+      if (isUnconfirmed
           && confirmedSample.measureStep(refusal.depotSample).stream()
               .anyMatch(stepMillis -> Math.abs(stepMillis) <= Clock.MAX_SKEW_MILLIS)) {
         database.execute(
             "UPDATE _syncline_clock_event SET kind = ? WHERE id = ?",
-            Kind.CONFIRMED_REFUSAL.name(),
+            (refusal.kind.isUndisputed() ? Kind.CONFIRMED_REFUSAL : Kind.REFUSAL).name(),
             refusal.eventId);
       }
       refusal
@@ -90,7 +91,7 @@ final class ProvisionalRefusals {
                   long elapsedMillis =
                       confirmedSample.wallMillis() - refusal.depotSample.wallMillis();
                   boolean canDepotHaveSlewed =
-                      refusal.kind != Kind.CONFIRMED_REFUSAL
+                      !refusal.kind.isUndisputed()
                           && ClockSample.canSlew(refusal.offsetMillis, elapsedMillis);
                   setFinalKind(
                       refusal,
@@ -98,13 +99,19 @@ final class ProvisionalRefusals {
                       refusal.offsetMillis);
                 } else if (Math.abs(refusal.offsetMillis - stepMillis) <= Clock.MAX_SKEW_MILLIS) {
                   setFinalKind(refusal, Kind.READING, 0);
-                } else if (refusal.kind == Kind.UNCONFIRMED_REFUSAL
-                    && Math.abs(stepMillis) <= Clock.MAX_SKEW_MILLIS) {
+                } else if (isUnconfirmed && Math.abs(stepMillis) <= Clock.MAX_SKEW_MILLIS) {
                   // A time service usually makes a small step after a boot.
                   setFinalKind(refusal, Kind.REFUSAL, refusal.offsetMillis - stepMillis);
                 }
               });
     }
+  }
+
+  void disputeRefusals(long depotOriginId) {
+    String sql = "UPDATE _syncline_clock_event SET kind = ? WHERE kind = ? AND depot_origin_id = ?";
+    database.execute(sql, Kind.REFUSAL.name(), Kind.CONFIRMED_REFUSAL.name(), depotOriginId);
+    database.execute(
+        sql, Kind.UNCONFIRMED_REFUSAL.name(), Kind.UNDISPUTED_REFUSAL.name(), depotOriginId);
   }
 
   List<Long> listDepotOriginIds() {

@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.clock.ClockEvent.Kind;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,32 @@ class RestampingFuzzTest extends RestampingTestBase {
         outbox.recordClockSample();
       }
       clock.setError(0);
+      assertNoEditIsLate(sealEdits(), "seed=" + seed);
+    }
+  }
+
+  /** The error begins with a step or a boot, and slewing pauses at random. */
+  @Test
+  void neverStampsEditAfterItsTrueTimeWhenSlewingIsIntermittent() {
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      trueMillis.clear();
+      clock.advanceTime(DAY);
+      if (random.nextBoolean()) {
+        rebootMachine();
+      }
+      clock.setError(10 * MINUTE + random.nextLong(3 * HOUR));
+      commitEdit();
+      outbox.recordProvisionalRefusal(
+          clock.getError(),
+          random.nextBoolean() ? Kind.CONFIRMED_REFUSAL : Kind.UNDISPUTED_REFUSAL,
+          null);
+      while (clock.getError() > 0) {
+        long elapsedMillis = random.nextLong(12 * HOUR);
+        clock.advanceTime(elapsedMillis);
+        clock.slewClock(random.nextBoolean() ? 0 : -Math.min(clock.getError(), elapsedMillis / 12));
+        commitEdit();
+      }
       assertNoEditIsLate(sealEdits(), "seed=" + seed);
     }
   }

@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.clock.ClockEvent.Kind;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Uptime;
@@ -54,7 +55,9 @@ class RestampingTest extends RestampingTestBase {
     for (long minutes = 0; minutes < 2; minutes++) {
       commitEdit();
       outbox.recordProvisionalRefusal(
-          2 * HOUR, isTrusted, new ClockSample(minutes * MINUTE, new Uptime(7, minutes * MINUTE)));
+          2 * HOUR,
+          isTrusted ? Kind.CONFIRMED_REFUSAL : Kind.UNCONFIRMED_REFUSAL,
+          new ClockSample(minutes * MINUTE, new Uptime(7, minutes * MINUTE)));
     }
     clock.advanceTime(DAY);
     rebootMachine();
@@ -68,14 +71,17 @@ class RestampingTest extends RestampingTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2 * HOUR, 10 * MINUTE})
-  void movesEditsBackWhenSlewingCorrectsARefusedClock(long errorMillis) {
-    sealEdits();
-    restartProcess();
-    clock.setError(errorMillis);
+  @CsvSource({"120, true", "120, false", "10, true", "10, false"})
+  void movesEditsBackWhenSlewingCorrectsARefusedClock(
+      int errorMinutes, boolean isCheckedSinceBoot) {
+    if (isCheckedSinceBoot) {
+      sealEdits();
+      restartProcess();
+    }
+    clock.setError(errorMinutes * MINUTE);
     commitEdit();
     while (clock.getError() > 5 * MINUTE) {
-      outbox.recordProvisionalRefusal(clock.getError(), true, readDepotClock());
+      outbox.recordProvisionalRefusal(clock.getError(), Kind.CONFIRMED_REFUSAL, readDepotClock());
       clock.advanceTime(12 * MINUTE);
       clock.slewClock(-MINUTE);
     }
@@ -87,20 +93,26 @@ class RestampingTest extends RestampingTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 3 * HOUR, 5 * DAY})
-  void keepsTimesOfEditsAfterSlewing(long syncDelayMillis) {
+  @CsvSource({"0, 0", "3, 30", "120, 120"})
+  void movesEditsByTheErrorThatLaterSlewingCanHaveRemoved(int syncDelayHours, int maxErrorMinutes) {
     sealEdits();
     clock.setError(2 * HOUR);
     commitEdit();
-    outbox.recordProvisionalRefusal(clock.getError(), true, readDepotClock());
+    outbox.recordProvisionalRefusal(clock.getError(), Kind.CONFIRMED_REFUSAL, readDepotClock());
     commitEdit();
     clock.advanceTime(DAY);
     clock.slewClock(-2 * HOUR);
     commitEdit();
     commitEditAfter(3 * DAY);
-    clock.advanceTime(syncDelayMillis);
+    clock.advanceTime(syncDelayHours * HOUR);
 
-    assertThat(sealEdits()).isEqualTo(trueMillis);
+    // The readings equal those of a clock that is slewed directly before the passed check.
+    assertThat(sealEdits())
+        .containsExactly(
+            trueMillis.get(0),
+            trueMillis.get(1),
+            trueMillis.get(2) - 2 * HOUR,
+            trueMillis.get(3) - maxErrorMinutes * MINUTE);
   }
 
   @ParameterizedTest
@@ -114,7 +126,9 @@ class RestampingTest extends RestampingTestBase {
     commitEdit();
     long depotMillis = clock.getTrueMillis() - depotPauseMillis;
     outbox.recordProvisionalRefusal(
-        2 * HOUR, false, new ClockSample(depotMillis, new Uptime(7, depotMillis)));
+        2 * HOUR,
+        Kind.UNCONFIRMED_REFUSAL,
+        new ClockSample(depotMillis, new Uptime(7, depotMillis)));
     clock.advanceTime(12 * HOUR);
     clock.setError(0);
     clock.rebootMachine();
@@ -129,15 +143,17 @@ class RestampingTest extends RestampingTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 48", "false, 12", "false, 48"})
-  void assumesNoSlewingThatTheUptimeOrTheRateExcludes(boolean isCheckedSinceBoot, int hours) {
+  @CsvSource({"true, 48, false", "false, 12, false", "false, 48, true"})
+  void assumesNoSlewingThatTheUptimeOrTheRateOrADisputeExcludes(
+      boolean isCheckedSinceBoot, int hours, boolean isDisputed) {
     if (isCheckedSinceBoot) {
       sealEdits();
     }
     commitEditAfter(DAY);
-    outbox.recordProvisionalRefusal(2 * HOUR, true, readDepotClock());
+    outbox.recordProvisionalRefusal(2 * HOUR, Kind.CONFIRMED_REFUSAL, readDepotClock());
     commitEdit();
     clock.advanceTime(hours * HOUR);
+    outbox.disputeRefusals(isDisputed ? 7 : 8);
 
     assertThat(sealEdits()).isEqualTo(trueMillis);
   }
@@ -148,7 +164,7 @@ class RestampingTest extends RestampingTestBase {
     clock.suspendMachine(2 * DAY);
     setErrorAndSample(-12 * 365 * DAY);
     commitEdit();
-    outbox.recordProvisionalRefusal(clock.getError(), false, readDepotClock());
+    outbox.recordProvisionalRefusal(clock.getError(), Kind.UNCONFIRMED_REFUSAL, readDepotClock());
     clock.setError(0);
     outbox.resolveProvisionalRefusals(readDepotClock());
 
@@ -160,7 +176,7 @@ class RestampingTest extends RestampingTestBase {
     sealEdits();
     clock.setError(2 * HOUR);
     commitEdit();
-    outbox.recordProvisionalRefusal(2 * HOUR, false, readDepotClock());
+    outbox.recordProvisionalRefusal(2 * HOUR, Kind.UNCONFIRMED_REFUSAL, readDepotClock());
     clock.advanceTime(DAY);
     rebootMachine();
     clock.setError(0);

@@ -63,6 +63,7 @@ final class ClockMonitor {
   private boolean isVerified;
   private boolean isOnlyDepot;
   private boolean hasConfirmingDevice;
+  private boolean hasAgreeingNeighbor;
   private boolean hasEveryDepotConfirmed;
 
   /** False if {@link #reference} can be a check that an only depot made of itself. */
@@ -191,6 +192,7 @@ final class ClockMonitor {
             + neighbors.leadsByDepot().keySet().stream()
                 .filter(depotId -> weightsByConfirmingPeer.getOrDefault(depotId, 0) > 0)
                 .count();
+    hasAgreeingNeighbor = ownVoteCount > 1;
     boolean losesTie = group.size() == ownVoteCount && !isVerified && verifiedPeer.isPresent();
     majority = group.size() > ownVoteCount || losesTie ? verifiedPeer.orElse(group.get(0)) : null;
     boolean isCompared = !neighbors.leadsByDepot().isEmpty() && neighbors.isComplete();
@@ -226,6 +228,17 @@ final class ClockMonitor {
         && getContinuity() == ClockContinuity.STEADY
         && (sumOpposingWeights() < SUFFICIENT_WEIGHT
             || continuitiesBySite.size() > findLargestGroup(deviceDisagreements.values()).size());
+  }
+
+  /**
+   * Returns whether more than one rebooted device contradicts the clock, while no connected depot
+   * verifies it. Its own uptime and {@link #agreementMillis} can contradict it too.
+   */
+  boolean isDisputed() {
+    return !(hasAgreeingNeighbor && isVerified())
+        && (getOwnWeight() == 0
+            || !findLargestGroup(disagreements.values()).isEmpty()
+            || sumOpposingWeights() >= SUFFICIENT_WEIGHT);
   }
 
   /** Returns a member of the majority that outvotes this depot, or null if there is none. */

@@ -12,24 +12,33 @@ import io.syncline.sync.wire.ClockComparison;
 import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
- * Keeps, as a site record, the readings of each depot's clock that another site has confirmed. With
- * them any depot can tell a device whether an earlier refusal came from a right clock.
+ * Keeps, as a site record, the readings of each depot's clock that another site has confirmed, and
+ * the boots that {@link ClockDisputes} names. With them any depot can tell a device whether an
+ * earlier refusal came from a right clock.
  */
 public final class ConfirmedClockRecords {
   private static final int MAX_READING_COUNT = 64;
 
   private ConfirmedClockRecords() {}
 
-  /** Returns the readings of all depots that have one of {@code originIds}. */
-  static List<ClockReading> listReadings(StreamLog log, Collection<Long> originIds) {
-    return originIds.isEmpty()
-        ? List.of()
-        : FleetStatus.readRecords(log, SiteRecord.BodyCase.CONFIRMED_CLOCKS).values().stream()
-            .flatMap(item -> item.getConfirmedClocks().getReadingsList().stream())
+  /** Returns the readings and disputes of all depots that have one of {@code originIds}. */
+  static ConfirmedClocks readEvidence(StreamLog log, Collection<Long> originIds) {
+    ConfirmedClocks.Builder evidence = ConfirmedClocks.newBuilder();
+    if (!originIds.isEmpty()) {
+      for (SiteRecord item :
+          FleetStatus.readRecords(log, SiteRecord.BodyCase.CONFIRMED_CLOCKS).values()) {
+        item.getConfirmedClocks().getReadingsList().stream()
             .filter(reading -> originIds.contains(reading.getUptimeOriginId()))
-            .toList();
+            .forEach(evidence::addReadings);
+        item.getConfirmedClocks().getDisputedOriginIdsList().stream()
+            .filter(originIds::contains)
+            .forEach(evidence::addDisputedOriginIds);
+      }
+    }
+    return evidence.build();
   }
 
   /**
@@ -70,30 +79,55 @@ public final class ConfirmedClockRecords {
     }
   }
 
-  /**
-   * Appends {@code reading} to the record that {@code update} names and dates, unless it continues
-   * the last one. Returns whether it did. Call it inside a transaction.
-   */
-  static boolean addReading(StreamLog log, SiteRecord.Builder update, ClockReading reading) {
-    SiteRecord stored = readRecord(log, update.getSiteId());
-    List<ClockReading> readings = stored.getConfirmedClocks().getReadingsList();
-    int readingCount = readings.size();
-    if (readingCount > 0
-        && ClockComparison.decodeReading(readings.get(readingCount - 1))
+  /** Returns {@code clocks} with {@code reading} appended, unless it continues the last one. */
+  static ConfirmedClocks addReading(ConfirmedClocks clocks, ClockReading reading) {
+    List<ClockReading> readings = clocks.getReadingsList();
+    if (!readings.isEmpty()
+        && ClockComparison.decodeReading(readings.get(readings.size() - 1))
             .isContinuedBy(ClockComparison.decodeReading(reading))) {
+      return clocks;
+    }
+    return clocks.toBuilder()
+        .clearReadings()
+        .addAllReadings(listRetained(readings))
+        .addReadings(reading)
+        .build();
+  }
+
+  /** Returns {@code clocks} with {@code originId} among its disputed origins. */
+  static ConfirmedClocks addDispute(ConfirmedClocks clocks, long originId) {
+    List<Long> originIds = clocks.getDisputedOriginIdsList();
+    return originIds.contains(originId)
+        ? clocks
+        : clocks.toBuilder()
+            .clearDisputedOriginIds()
+            .addAllDisputedOriginIds(listRetained(originIds))
+            .addDisputedOriginIds(originId)
+            .build();
+  }
+
+  /**
+   * Applies {@code change} to the record that {@code update} names and dates. Returns whether the
+   * record changed. Call it inside a transaction.
+   */
+  static boolean updateRecord(
+      StreamLog log, SiteRecord.Builder update, UnaryOperator<ConfirmedClocks> change) {
+    SiteRecord stored = readRecord(log, update.getSiteId());
+    update.setConfirmedClocks(change.apply(stored.getConfirmedClocks()));
+    if (update.getConfirmedClocks().equals(stored.getConfirmedClocks())) {
       return false;
     }
     // The update must replace the stored record also after a backward step. Any update replaces one
     // from the future.
-    if (stored.getEpochMillis() < reading.getWallMillis() + Clock.MAX_SKEW_MILLIS) {
+    if (stored.getEpochMillis() < update.getEpochMillis() + Clock.MAX_SKEW_MILLIS) {
       update.setEpochMillis(Math.max(update.getEpochMillis(), stored.getEpochMillis() + 1));
     }
-    update.setConfirmedClocks(
-        ConfirmedClocks.newBuilder()
-            .addAllReadings(
-                readings.subList(Math.max(0, readingCount + 1 - MAX_READING_COUNT), readingCount))
-            .addReadings(reading));
     return FleetStatus.mergeRecords(log, List.of(update.build()), update.getDepotId());
+  }
+
+  /** Returns the newest {@code entries} that stay when one more is appended. */
+  private static <T> List<T> listRetained(List<T> entries) {
+    return entries.subList(Math.max(0, entries.size() + 1 - MAX_READING_COUNT), entries.size());
   }
 
   private static SiteRecord readRecord(StreamLog log, int depotId) {

@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.clock.ClockSample;
 import io.syncline.core.util.Release;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
@@ -46,6 +47,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
 
   private final NodeServices services;
   private final ClockMonitor clockMonitor;
+  private final ClockDisputes clockDisputes;
   private final Gossip gossip;
   private final ClockRefusals clockRefusals;
   private final BatchIngestor ingestor;
@@ -74,11 +76,15 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private @Nullable CompletableFuture<DigestReply> digest;
   private boolean isRunning;
 
-  Depot(NodeServices services, ClockMonitor.StoredState clockState) {
+  Depot(
+      NodeServices services,
+      ClockMonitor.StoredState clockState,
+      @Nullable ClockSample refusedSample) {
     this.services = services;
     Site site = services.getSite();
     clockMonitor = new ClockMonitor(services.getClock(), clockState);
     gossip = new Gossip(services, clockMonitor, this);
+    clockDisputes = new ClockDisputes(services, clockMonitor, gossip, refusedSample);
     clockRefusals = new ClockRefusals(clockMonitor, gossip, services.getSiteId());
     ingestor = new BatchIngestor(services, clockMonitor.getAgreedClock(), gossip);
     localWriter = new LocalWriter(services, ingestor);
@@ -146,6 +152,10 @@ final class Depot implements Gossip.Host, LogService.Listener {
   /** Thread-safe. */
   DepotStats getStats() {
     return stats;
+  }
+
+  ClockDisputes getClockDisputes() {
+    return clockDisputes;
   }
 
   ClockMonitor getClockMonitor() {

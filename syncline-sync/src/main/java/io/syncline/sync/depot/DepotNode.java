@@ -3,6 +3,7 @@ package io.syncline.sync.depot;
 import io.syncline.core.SynclineException;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.util.Text;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.integrity.NodeSupervisor;
 import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
@@ -164,7 +165,13 @@ public final class DepotNode implements AutoCloseable {
                                       log,
                                       services.getSiteId(),
                                       ClockSample.read(services.getClock())))))
-          .thenCompose(clockState -> listen(services, new Depot(services, clockState)));
+          .thenCompose(
+              clockState ->
+                  services
+                      .getLog()
+                      .submitRead(StreamLog::findRefusedClock)
+                      .thenApply(refused -> new Depot(services, clockState, refused.orElse(null))))
+          .thenCompose(depot -> listen(services, depot));
     }
 
     @Override

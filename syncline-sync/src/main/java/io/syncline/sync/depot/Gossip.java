@@ -7,6 +7,7 @@ import io.syncline.sync.control.DepotInfo;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.wire.ClockReading;
+import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.protocol.wire.SiteRecord;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -295,11 +297,20 @@ final class Gossip implements NeighborDialer.Network {
    * Adds {@code reading} to the record of this depot's confirmed clock readings, and spreads it.
    */
   CompletableFuture<Void> publishConfirmedClock(ClockReading reading) {
+    return publishClockRecord(clocks -> ConfirmedClockRecords.addReading(clocks, reading));
+  }
+
+  /** Adds {@code originId} to the record of this depot's disputed boots, and spreads it. */
+  CompletableFuture<Void> publishClockDispute(long originId) {
+    return publishClockRecord(clocks -> ConfirmedClockRecords.addDispute(clocks, originId));
+  }
+
+  private CompletableFuture<Void> publishClockRecord(UnaryOperator<ConfirmedClocks> change) {
     SiteRecord.Builder update = SiteRecord.newBuilder();
     dateSiteRecord(services.getSiteId(), update);
     return services
         .getLog()
-        .submitWrite(log -> ConfirmedClockRecords.addReading(log, update, reading))
+        .submitWrite(log -> ConfirmedClockRecords.updateRecord(log, update, change))
         .thenRun(recordSender::requestRun);
   }
 

@@ -138,6 +138,9 @@ final class InboundHandshake implements Link.Listener {
           .recordDeviceDisagreement(
               link.getPeer().siteId(), -offsetMillis, hello.getClockContinuity());
       depot.updateState();
+      if (offsetMillis > 0) {
+        depot.getClockDisputes().recordRefusal(offsetMillis);
+      }
     }
     if (!isGossip(hello) && depot.getClockMonitor().getMajority() != null) {
       refuseDevice();
@@ -152,6 +155,7 @@ final class InboundHandshake implements Link.Listener {
                     "the Hello is dated %s the depot's clock",
                     ClockComparison.describeOffset(offsetMillis)))
             .setEpochMillis(nowMillis)
+            .setIsClockUndisputed(!depot.getClockMonitor().isDisputed())
             .setClockContinuity(depot.getClockMonitor().getContinuity())
             .setClockReading(ClockComparison.encodeReading(services.getClock()))
             .setIsClockVerified(depot.getClockMonitor().isVerified()));

@@ -168,6 +168,7 @@ final class Readiness {
       depot.getClockRefusals().discardRefusals();
     }
     publishClockConfirmation();
+    depot.getClockDisputes().publishDisputes();
     long agreementMillis = clockMonitor.getAgreementMillis();
     if (Math.abs(agreementMillis - recordedAgreementMillis) >= AGREEMENT_RECORD_MILLIS) {
       recordedAgreementMillis = agreementMillis;

@@ -112,12 +112,11 @@ final class ServerSession implements Link.Listener {
                     .getLog()
                     .submitRead(
                         log ->
-                            ConfirmedClockRecords.listReadings(
+                            ConfirmedClockRecords.readEvidence(
                                 log, Set.copyOf(hello.getRefusingOriginIdsList()))),
-                (plan, readings) -> {
-                  if (!readings.isEmpty()) {
-                    welcome.setConfirmedClocks(
-                        ConfirmedClocks.newBuilder().addAllReadings(readings));
+                (plan, evidence) -> {
+                  if (!evidence.equals(ConfirmedClocks.getDefaultInstance())) {
+                    welcome.setConfirmedClocks(evidence);
                   }
                   return plan;
                 })

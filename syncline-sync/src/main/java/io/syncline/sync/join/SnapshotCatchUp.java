@@ -128,7 +128,7 @@ public final class SnapshotCatchUp {
       refusal.ifPresentOrElse(
           skew ->
               outbox.recordProvisionalRefusal(
-                  skew.getOffsetMillis(), skew.isPeerConfirmed(), skew.getPeerSample()),
+                  skew.getOffsetMillis(), skew.getEventKind(), skew.getPeerSample()),
           () -> outbox.recordClockAccepted(0));
     }
   }

@@ -167,7 +167,8 @@ public final class SnapshotFetcher {
               clockRefusal = refusal;
               return refusal.isPresent()
                       && (requiresCorrectClock
-                          || (requiresClockMeasurement && !refusal.get().isPeerConfirmed()))
+                          || (requiresClockMeasurement
+                              && refusal.get().getEventKind().isUnconfirmed()))
                   ? CompletableFuture.<Connection>failedFuture(refusal.get())
                   : service.openSession(address);
             })

@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
@@ -47,7 +48,8 @@ public final class ClockRecorder {
         agreement.offsetMillis(),
         agreement.clockSteps(),
         welcome.getRestampedRanges(),
-        readings.stream().map(ClockComparison::decodeReading).toList());
+        readings.stream().map(ClockComparison::decodeReading).toList(),
+        welcome.getConfirmedClocks().getDisputedOriginIdsList());
   }
 
   /**
@@ -58,20 +60,22 @@ public final class ClockRecorder {
    */
   public CompletableFuture<Boolean> recordAcceptance(
       long offsetMillis, ClockStepDetector steps, RestampedRanges ranges) {
-    return recordAcceptance(offsetMillis, steps, ranges, List.of());
+    return recordAcceptance(offsetMillis, steps, ranges, List.of(), List.of());
   }
 
   private CompletableFuture<Boolean> recordAcceptance(
       long offsetMillis,
       ClockStepDetector steps,
       RestampedRanges ranges,
-      List<ClockSample> depotSamples) {
+      List<ClockSample> depotSamples,
+      List<Long> disputedOriginIds) {
     return replica.execute(
         opened ->
             opened
                 .getDatabase()
                 .runInTransaction(
                     () -> {
+                      disputedOriginIds.forEach(opened.getOutbox()::disputeRefusals);
                       depotSamples.forEach(opened.getOutbox()::resolveProvisionalRefusals);
                       opened.getOutbox().recordClockAccepted(offsetMillis);
                       steps.checkNoStep();
@@ -99,23 +103,26 @@ public final class ClockRecorder {
 
   /** A later sample of the depot's clock can still confirm the refusal, or make it void. */
   public CompletableFuture<Boolean> recordRefusal(ClockSkewException skew) {
-    return recordRefusal(skew.getOffsetMillis(), skew.isPeerConfirmed(), skew.getPeerSample());
+    return recordRefusal(skew.getOffsetMillis(), skew.getEventKind(), skew.getPeerSample());
   }
 
   /** Only the refusal of a verified depot moves edits; any other is only shown. */
   public CompletableFuture<Boolean> recordRefusal(long offsetMillis, boolean isPeerVerified) {
-    return recordRefusal(offsetMillis, isPeerVerified, null);
+    return recordRefusal(
+        offsetMillis,
+        isPeerVerified ? ClockEvent.Kind.CONFIRMED_REFUSAL : ClockEvent.Kind.UNCONFIRMED_REFUSAL,
+        null);
   }
 
   private CompletableFuture<Boolean> recordRefusal(
-      long offsetMillis, boolean isConfirmed, @Nullable ClockSample depotSample) {
+      long offsetMillis, ClockEvent.Kind kind, @Nullable ClockSample depotSample) {
     ClockStepDetector steps = new ClockStepDetector(clock);
     return replica.execute(
         opened -> {
           if (steps.hasStepped()) {
             opened.getOutbox().recordClockRefusal(offsetMillis, false);
           } else {
-            opened.getOutbox().recordProvisionalRefusal(offsetMillis, isConfirmed, depotSample);
+            opened.getOutbox().recordProvisionalRefusal(offsetMillis, kind, depotSample);
           }
         });
   }

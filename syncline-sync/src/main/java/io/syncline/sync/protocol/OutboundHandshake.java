@@ -129,6 +129,7 @@ public final class OutboundHandshake implements Link.Listener {
         checkClock(
             welcome.getEpochMillis(),
             welcome.getIsClockVerified(),
+            false,
             welcome.getClockContinuity(),
             welcome.hasClockReading()
                 ? ClockComparison.decodeReading(welcome.getClockReading())
@@ -152,6 +153,7 @@ public final class OutboundHandshake implements Link.Listener {
       checkClock(
           refusal.getEpochMillis(),
           refusal.getIsClockVerified(),
+          refusal.getIsClockUndisputed(),
           refusal.getClockContinuity(),
           refusal.hasClockReading()
               ? ClockComparison.decodeReading(refusal.getClockReading())
@@ -164,6 +166,7 @@ public final class OutboundHandshake implements Link.Listener {
   private long checkClock(
       long peerMillis,
       boolean isPeerVerified,
+      boolean isPeerUndisputed,
       ClockContinuity continuity,
       @Nullable ClockSample peerSample) {
     ClockComparison comparison =
@@ -185,6 +188,7 @@ public final class OutboundHandshake implements Link.Listener {
               isPeerVerified ? "this site's clock" : "the clock that is wrong"),
           offsetMillis,
           isPeerVerified,
+          isPeerUndisputed,
           continuity,
           peerSample);
     }

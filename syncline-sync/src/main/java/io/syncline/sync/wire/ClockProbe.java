@@ -93,6 +93,7 @@ public final class ClockProbe implements Link.Listener {
                   ClockComparison.describeOffset(offsetMillis), link.getPeer().name()),
               offsetMillis,
               message.getRefusal().getIsClockVerified(),
+              message.getRefusal().getIsClockUndisputed(),
               message.getRefusal().getClockContinuity(),
               message.getRefusal().hasClockReading()
                   ? ClockComparison.decodeReading(message.getRefusal().getClockReading())

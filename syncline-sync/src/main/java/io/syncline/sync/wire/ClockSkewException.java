@@ -1,6 +1,7 @@
 package io.syncline.sync.wire;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import org.jspecify.annotations.Nullable;
@@ -12,22 +13,25 @@ public final class ClockSkewException extends SynclineException {
   private final long offsetMillis;
 
   private final boolean isPeerVerified;
+  private final boolean isPeerUndisputed;
   private final ClockContinuity peerContinuity;
   private final transient @Nullable ClockSample peerSample;
 
   public ClockSkewException(String message, long offsetMillis, boolean isPeerVerified) {
-    this(message, offsetMillis, isPeerVerified, ClockContinuity.UNMEASURED, null);
+    this(message, offsetMillis, isPeerVerified, false, ClockContinuity.UNMEASURED, null);
   }
 
   public ClockSkewException(
       String message,
       long offsetMillis,
       boolean isPeerVerified,
+      boolean isPeerUndisputed,
       ClockContinuity peerContinuity,
       @Nullable ClockSample peerSample) {
     super(message);
     this.peerSample = peerSample;
     this.peerContinuity = peerContinuity;
+    this.isPeerUndisputed = isPeerUndisputed;
     this.isPeerVerified = isPeerVerified;
     this.offsetMillis = offsetMillis;
   }
@@ -43,11 +47,16 @@ public final class ClockSkewException extends SynclineException {
   }
 
   /**
-   * Returns whether the peer's uptime continues a time that another site has confirmed. A depot
-   * that sends no sample also counts if it is verified.
+   * Returns the weight of this refusal as evidence. The peer is confirmed if its uptime continues a
+   * time that another site has confirmed, or if it is verified and sends no sample.
    */
-  public boolean isPeerConfirmed() {
-    return peerContinuity == ClockContinuity.STEADY || (peerSample == null && isPeerVerified);
+  public ClockEvent.Kind getEventKind() {
+    if (peerContinuity == ClockContinuity.STEADY || (peerSample == null && isPeerVerified)) {
+      return isPeerUndisputed ? ClockEvent.Kind.CONFIRMED_REFUSAL : ClockEvent.Kind.REFUSAL;
+    }
+    return isPeerUndisputed && offsetMillis > 0
+        ? ClockEvent.Kind.UNDISPUTED_REFUSAL
+        : ClockEvent.Kind.UNCONFIRMED_REFUSAL;
   }
 
   /** Returns the peer's own clock at the comparison, if it sent it. */

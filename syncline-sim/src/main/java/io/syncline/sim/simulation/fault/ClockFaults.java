@@ -73,16 +73,18 @@ final class ClockFaults implements FaultGroup {
     long offsetMillis = drawLargeOffset();
     SimulatedSite first = context.chooseElement(depots);
     SimulatedSite second = context.chooseElement(depots);
-    setDepotOffset(first, offsetMillis, true);
+    boolean hasFirstRebooted = setDepotOffset(first, offsetMillis, true);
     // Two depots share a wrong time server.
     if (depots.size() > 2 && context.random.nextBoolean()) {
       // A majority that boots with one error is indistinguishable from a correct one.
-      setDepotOffset(second, offsetMillis, depots.size() > 3);
+      setDepotOffset(
+          second, offsetMillis, depots.size() > 3 || !hasFirstRebooted || first.equals(second));
     }
     return true;
   }
 
-  private void setDepotOffset(SimulatedSite depot, long offsetMillis, boolean canReboot) {
+  /** Returns whether {@code depot} has rebooted. */
+  private boolean setDepotOffset(SimulatedSite depot, long offsetMillis, boolean canReboot) {
     boolean reboots = !depot.isDown() && context.random.nextBoolean() && canReboot;
     if (reboots) {
       context.recordStep(depot + " reboots");
@@ -93,6 +95,7 @@ final class ClockFaults implements FaultGroup {
     if (reboots) {
       context.startSite(depot);
     }
+    return reboots;
   }
 
   /** Two hosts are rarely wrong by the same amount, and never both in the year 2099. */
