@@ -172,6 +172,14 @@ class Fleet:
         (self.root / f"migrations/V{self.schema_version}__change.sql").write_text(sql)
         self.run_command("migrate", HEADQUARTERS, self.root / "migrations", "--yes")
 
+    def check_migration_refused(self, sql: str, expected_text: str) -> None:
+        path = self.root / f"migrations/V{self.schema_version + 1}__change.sql"
+        path.write_text(sql)
+        result = self.run_command("migrate", HEADQUARTERS, path.parent, "--yes", expected_code=None)
+        path.unlink()
+        outcome = (result.returncode, expected_text in result.stderr, self.get_status(HEADQUARTERS)["schema_version"])
+        check_equal(outcome, (1, True, self.schema_version), f"exit code, reason and version ({result.stderr})")
+
     def sync_device(self, site: str, depot: str = HEADQUARTERS) -> None:
         self.run_command("sync", site, "--depot", self.addresses[depot])
 

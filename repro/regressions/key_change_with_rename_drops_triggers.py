@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """SCHEMA-7: a key change keeps the published local triggers of its table.
 
-The file also renames the rebuilt table. The control renames it in the next version.
+A file that also renames the rebuilt table would drop them, so it is refused. The control omits that attempt.
 """
 
 import sys
@@ -27,7 +27,9 @@ def rebuild_and_rename_table(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY, notes TEXT)")
     fleet.publish_migration(MIRROR_SQL)
     fleet.add_devices("a")
-    for sql in [REBUILD_SQL, RENAME_SQL] if is_control else [REBUILD_SQL + RENAME_SQL]:
+    if not is_control:
+        fleet.check_migration_refused(REBUILD_SQL + RENAME_SQL, "rename the table in the next file")
+    for sql in (REBUILD_SQL, RENAME_SQL):
         fleet.publish_migration(sql)
     fleet.sync_all()
     fleet.execute_sql("a", "INSERT INTO task VALUES (1, 'pump')")

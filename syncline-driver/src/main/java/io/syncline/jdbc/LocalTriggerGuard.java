@@ -20,11 +20,15 @@ import org.sqlite.jdbc4.JDBC4PreparedStatement;
  */
 final class LocalTriggerGuard {
   private static final Set<StatementKind> CHECKED_KINDS =
-      Set.of(StatementKind.DROP_TABLE, StatementKind.DROP_VIEW, StatementKind.ALTER_TABLE);
+      Set.of(
+          StatementKind.DROP_TABLE,
+          StatementKind.DROP_VIEW,
+          StatementKind.DROP_INDEX,
+          StatementKind.ALTER_TABLE);
 
   private final SynclineConnection connection;
 
-  /** The tables and views that the open transaction has dropped or altered. */
+  /** The tables, views and indexes that the open transaction has dropped or altered. */
   private final Set<String> changedNames = new HashSet<>();
 
   LocalTriggerGuard(SynclineConnection connection) {
@@ -100,7 +104,9 @@ final class LocalTriggerGuard {
   /** For a TEMP trigger, which merges do not fire, SQLite omits the missing table's "main.". */
   private static boolean isErrorOfObject(SQLException error, String name) {
     String regex =
-        Text.format("no such table: main\\.%1$s\\)|table %1$s has ", Pattern.quote(name));
+        Text.format(
+            "no such table: main\\.%1$s\\)|table %1$s has |no such (column|index)|ambiguous column|ON CONFLICT clause does not match|values for \\d+ columns",
+            Pattern.quote(name));
     return Pattern.compile(regex, Pattern.CASE_INSENSITIVE)
         .matcher(String.valueOf(error.getMessage()))
         .find();

@@ -4,7 +4,6 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.time.Clock;
-import io.syncline.core.util.Text;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.LockWaitLimit;
@@ -164,16 +163,17 @@ final class SynclineConnection extends JDBC4Connection {
    */
   List<String> queryDefinition(InsertTarget target, String sql, String... parameters)
       throws SQLException {
-    String nameSql = "SELECT name FROM %s WHERE type = ? AND name = ? COLLATE NOCASE";
+    String mainSql = "SELECT name FROM sqlite_schema WHERE type = ? AND name = ? COLLATE NOCASE";
     try {
       boolean canUseSite =
           transactions.isDeferredWithoutDefinition()
               && (target.schemaName().isEmpty()
                   ? queryTexts(
-                          Text.format(nameSql, "sqlite_temp_schema"), "table", target.tableName())
+                          "SELECT name FROM sqlite_temp_schema WHERE type IN ('table', 'view') AND name = ? COLLATE NOCASE",
+                          target.tableName())
                       .isEmpty()
                   : SqlText.isSameName(target.schemaName(), "main"));
-      String mainSql = Text.format(nameSql, "sqlite_schema");
+
       if (canUseSite && !site.queryTexts(mainSql, "table", target.tableName()).isEmpty()) {
         return site.queryTexts(sql, parameters);
       } else if (canUseSite && !site.queryTexts(mainSql, "view", target.tableName()).isEmpty()) {

@@ -15,8 +15,10 @@ class LocalTriggerGuardTest extends FleetTestBase {
   private static final String LOCAL_SCHEMA_SQL =
       """
       CREATE TABLE local_log(id); CREATE VIEW local_one AS SELECT 1;
+      CREATE UNIQUE INDEX local_log_id ON local_log(id); CREATE TABLE local_state(is_dirty);
       CREATE TRIGGER local_audit AFTER INSERT ON work_order
-      BEGIN INSERT INTO local_log SELECT NEW.id FROM local_one; END""";
+      BEGIN INSERT INTO local_log SELECT NEW.id FROM local_one WHERE true ON CONFLICT(id) DO NOTHING;
+      UPDATE local_state SET is_dirty = 1; END""";
 
   @Test
   void refusesCommitThatBreaksTrigger() throws SQLException {
@@ -26,6 +28,8 @@ class LocalTriggerGuardTest extends FleetTestBase {
           List.of(
               "DROP TABLE LOCAL_LOG",
               "DROP VIEW local_one",
+              "DROP INDEX local_log_id",
+              "BEGIN; DROP TABLE local_state; CREATE TABLE local_state(is_stale); COMMIT",
               "ALTER TABLE local_log ADD note",
               "CREATE TEMP TABLE scratch(a); DROP TABLE local_log",
               "BEGIN; DROP TABLE local_log; COMMIT",
@@ -44,7 +48,8 @@ class LocalTriggerGuardTest extends FleetTestBase {
   void acceptsTransactionThatLeavesTriggersValid() throws SQLException {
     try (Connection connection = DriverManager.getConnection(url)) {
       executeSql(connection, LOCAL_SCHEMA_SQL);
-      executeSql(connection, "BEGIN; DROP TABLE local_log; CREATE TABLE local_log(a); COMMIT");
+      executeSql(
+          connection, "BEGIN; DROP TABLE local_log; CREATE TABLE local_log(id UNIQUE); COMMIT");
       connection.setAutoCommit(false);
       executeSql(connection, "DROP TABLE local_log");
       assertThatThrownBy(connection::commit).hasMessageContaining("a trigger on work_order");

@@ -70,6 +70,26 @@ class DataStatementTest extends TwoSiteTest {
         .containsExactly("1", "2", "3", "4", "9");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE tag SET a = 'A' WHERE id = 4",
+        "UPDATE OR IGNORE tag SET a = 'x'",
+        "REPLACE INTO tag VALUES (6, 'b')",
+        "DELETE FROM tag WHERE id = 1; UPDATE OR REPLACE tag SET a = 'a' WHERE id = 4; DROP INDEX tag_a"
+      })
+  void refusesNewDuplicateInIndexWithDuplicates(String sql) {
+    migrateBothSites(
+        """
+        CREATE TABLE tag(id INTEGER PRIMARY KEY, a TEXT);
+        INSERT INTO tag VALUES (0, 'z'), (1, 'x'), (2, 'x'), (3, 'a'), (4, 'b');
+        CREATE UNIQUE INDEX tag_a ON tag(lower(a) COLLATE NOCASE DESC) WHERE tag.id > 0""");
+    assertThatThrownBy(() -> migrateBothSites(sql)).hasMessageContaining("UNIQUE index tag_a");
+    migrateBothSites("UPDATE tag SET a = 'x' WHERE id = 0; UPDATE tag SET a = NULL WHERE id > 2");
+    assertThat(device.queryRows("SELECT a FROM tag ORDER BY id"))
+        .containsExactly("'x'", "'x'", "'x'", "NULL", "NULL");
+  }
+
   @Test
   void dropsConflictClauseWithItsIndex() {
     migrateBothSites("CREATE TABLE tag(id INTEGER PRIMARY KEY, a UNIQUE ON CONFLICT IGNORE)");

@@ -1,10 +1,10 @@
 package io.syncline.storage.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.SchemaRefusedException;
-import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
 import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,31 +35,13 @@ class GeneratedRebuildTest {
   private static final String TOTAL_QUERY = "SELECT amount FROM local_total";
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 100_000, 107_919})
+  @ValueSource(ints = {1, 2, 3, 100_000, 107_919, 210_866, 290_056, 500_000})
   void refusesFileOrGivesTotalOfPlainSqlite(int seed, @TempDir Path directory) throws IOException {
-    checkGeneratedFiles(seed, directory, /* usesRowsAcrossKeyChange= */ false);
-  }
-
-  @Test
-  @ExpectedFailure("local44")
-  void combinesKeyChangeWithDataStatements(@TempDir Path directory) throws IOException {
-    for (int seed = 100_000; seed < 190_000; seed += 7_919) {
-      checkGeneratedFiles(
-          seed,
-          Files.createDirectory(directory.resolve("seed" + seed)),
-          /* usesRowsAcrossKeyChange= */ true);
-    }
-  }
-
-  private static void checkGeneratedFiles(int seed, Path directory, boolean usesRowsAcrossKeyChange)
-      throws IOException {
     Random random = new Random(seed);
     List<String> failures = new ArrayList<>();
     int matchCount = 0;
-    for (int fileIndex = 0; fileIndex < 10; fileIndex++) {
-      boolean changesKey = random.nextBoolean() || usesRowsAcrossKeyChange;
-      String sql =
-          generateConsistentFile(random, changesKey, usesRowsAcrossKeyChange || !changesKey);
+    for (int fileIndex = 0; fileIndex < (matchCount > 9 ? 10 : 30); fileIndex++) {
+      String sql = generateConsistentFile(random, /* changesKey= */ random.nextBoolean());
       try (MigrationFleet fleet =
           new MigrationFleet(Files.createDirectory(directory.resolve("fleet" + fileIndex)))) {
         fleet.migrate(SCHEMA_SQL);
@@ -98,6 +79,29 @@ class GeneratedRebuildTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void refusesKeyChangeThatWouldSkipLocalObjects(boolean renamesFirst, @TempDir Path directory) {
+    try (MigrationFleet fleet = new MigrationFleet(directory)) {
+      fleet.migrate(SCHEMA_SQL);
+      fleet.editRows(fleet.headquarters, ROW_SQL);
+      fleet.syncAll();
+      String rebuildSql = formatRebuild(/* changesKey= */ true, "price", renamesFirst);
+      String refillSql = "UPDATE local_total SET amount = (SELECT sum(price) FROM job);";
+      for (String sql :
+          List.of(
+              rebuildSql + "ALTER TABLE job RENAME TO task;",
+              "UPDATE job SET price = price + 5;" + rebuildSql + DROP_SQL,
+              DROP_SQL + refillSql + rebuildSql)) {
+        assertThatThrownBy(() -> fleet.migrate(sql), "%s", sql)
+            .isInstanceOf(SchemaRefusedException.class);
+      }
+
+      fleet.migrate(rebuildSql + refillSql + TRIGGER_SQL + "INSERT INTO job VALUES ('c', 7);");
+      assertThat(fleet.laptop.getDatabase().queryLong(TOTAL_QUERY)).isEqualTo(10);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void reportsDeleteTriggerInsteadOfFiringItForLateRow(boolean isSealed, @TempDir Path directory) {
     try (MigrationFleet fleet = new MigrationFleet(directory)) {
       fleet.migrate(SCHEMA_SQL);
@@ -116,22 +120,19 @@ class GeneratedRebuildTest {
   /**
    * Skips files that leave a stale total in SQLite, since sites keep the triggers that it drops.
    */
-  private static String generateConsistentFile(
-      Random random, boolean changesKey, boolean usesRows) {
+  private static String generateConsistentFile(Random random, boolean changesKey) {
     String factor = random.nextInt(3) == 0 ? "" : " * 100";
     while (true) {
       List<String> statements =
           new ArrayList<>(
               List.of(
                   formatRebuild(changesKey, "price" + factor, random.nextBoolean()),
-                  !usesRows
-                      ? ""
-                      : chooseSql(
-                          random,
-                          "",
-                          "INSERT INTO job VALUES ('c', 7);",
-                          "UPDATE job SET price = price + 5;",
-                          "DELETE FROM job WHERE id = 'a';"),
+                  chooseSql(
+                      random,
+                      "",
+                      "INSERT INTO job VALUES ('c', 7);",
+                      "UPDATE job SET price = price + 5;",
+                      "DELETE FROM job WHERE id = 'a';"),
                   chooseSql(
                       random,
                       "UPDATE local_total SET amount = amount" + factor + ";",
@@ -144,9 +145,7 @@ class GeneratedRebuildTest {
                   chooseSql(random, "", "", DROP_SQL)));
       Collections.shuffle(statements, random);
       String sql = String.join("", statements);
-      if (!usesRows && sql.substring(0, sql.indexOf("CREATE TABLE")).contains("sum(price)")) {
-        continue; // combinesKeyChangeWithDataStatements covers a read before a key change.
-      }
+
       try (Database plain = Database.createInMemory()) {
         plain.executeScript(SCHEMA_SQL + ROW_SQL + sql);
         if (plain.queryLong(TOTAL_QUERY) == plain.queryLong("SELECT sum(price) FROM job")) {

@@ -67,6 +67,8 @@ final class LocalStatements {
   void finishScript(List<TableSuccession.Successor> successors) {
     transformTriggers.checkUpdateCoverage(diagnostics);
     successors.forEach(conversionCheck::checkTable);
+    TableSuccession.listKeyChanges(successors)
+        .forEach(successor -> transformTriggers.checkKeyChange(successor, diagnostics));
     if (residualIndex.isPresent()) {
       residualIndex =
           OptionalInt.of(

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ final class RebuiltTableObjects {
   private final Set<String> keptKeys = new HashSet<>();
   private final Set<String> droppedNames = new HashSet<>();
 
+  /** The names that the file gives to a table, by CREATE or RENAME. */
+  private final Set<String> assignedNames = new HashSet<>();
+
   RebuiltTableObjects(DraftObjects draft, Catalog previous, Diagnostics diagnostics) {
     this.draft = draft;
     this.previous = previous;
@@ -57,6 +61,9 @@ final class RebuiltTableObjects {
     SqlStatement statement = entry.parsed();
     String name = foldCase(statement.getObjectName());
     switch (entry.getKind()) {
+      case CREATE_TABLE -> assignedNames.add(name);
+      case ALTER_TABLE ->
+          statement.findNewTableName().ifPresent(newName -> assignedNames.add(foldCase(newName)));
       case DROP_TABLE, DROP_VIEW -> droppedNames.add(name);
       case DROP_TRIGGER, DROP_INDEX, CREATE_INDEX, CREATE_TRIGGER -> objectsByName.remove(name);
       default -> {}
@@ -95,6 +102,7 @@ final class RebuiltTableObjects {
             .forEach(detachedNames::add);
       }
     }
+    TableSuccession.listKeyChanges(successors).forEach(this::checkRenamedCopy);
     for (SchemaObject object : objectsByName.values()) {
       if (!isDetached(object) || droppedNames.stream().anyMatch(name -> usesTable(object, name))) {
         continue;
@@ -133,6 +141,27 @@ final class RebuiltTableObjects {
 
   List<String> listKeptNames() {
     return objectsByName.values().stream().filter(this::isKept).map(SchemaObject::name).toList();
+  }
+
+  /** Sites find the table that replaces another by its name. */
+  private void checkRenamedCopy(TableSuccession.Successor copy) {
+    String oldName = Objects.requireNonNull(copy.lineage().getOrigin()).getName();
+    String newName = copy.info().name();
+    for (SchemaObject object : objectsByName.values()) {
+      if (object.isTrigger()
+          && object.belongsTo(oldName)
+          && assignedNames.contains(foldCase(oldName))
+          && draft.findObject("table", oldName).isEmpty()
+          && draft.findObject("trigger", object.name()).isEmpty()
+          && !hasReplacement(object, newName)) {
+        diagnostics.setLocation(object.getKey());
+        diagnostics.addObstacle(
+            Text.format(
+                "sites would lose it, because the file both changes the key of %s and renames that table to %s",
+                oldName, newName),
+            "rename the table in the next file, or drop or replace the trigger in this one");
+      }
+    }
   }
 
   private boolean hasReplacement(SchemaObject object, String tableName) {

@@ -97,7 +97,8 @@ final class ResidualMergeOrder {
       LocalTable localTable,
       List<Write> writes,
       Set<TriggerVersion> finalTriggers,
-      List<SchemaObject> keptTriggers) {}
+      List<SchemaObject> keptTriggers,
+      boolean changesKey) {}
 
   ResidualMergeOrder(
       DraftObjects draft, TransformTriggers triggers, RebuiltTableObjects rebuiltObjects) {
@@ -302,7 +303,8 @@ final class ResidualMergeOrder {
                           table,
                           tableWrites,
                           finalTriggers.getOrDefault(table, Set.of()),
-                          rebuiltObjects.listKeptTriggers(successor.previous(), table.name))));
+                          rebuiltObjects.listKeptTriggers(successor.previous(), table.name),
+                          !isContinued && successor.lineage().getOrigin() != null)));
     }
     return dependencies;
   }
@@ -322,6 +324,9 @@ final class ResidualMergeOrder {
   /** Returns triggers with which a merge at {@code mergeIndex} gives the file's result. */
   private static Optional<Set<TriggerVersion>> findTriggers(
       Dependency dependency, int mergeIndex, boolean isMoved) {
+    if (readsEmptyTable(dependency, mergeIndex)) {
+      return Optional.empty();
+    }
     LocalTable table = dependency.localTable();
     List<Set<TriggerVersion>> candidates = new ArrayList<>();
     dependency.writes().forEach(write -> candidates.add(0, write.getTriggers(table)));
@@ -350,6 +355,15 @@ final class ResidualMergeOrder {
                 dependency.writes().stream()
                     .allMatch(write -> hasSameEffects(dependency, write, mergeIndex, candidate)))
         .findFirst();
+  }
+
+  /** After a key change the table is empty until the merge. */
+  private static boolean readsEmptyTable(Dependency dependency, int mergeIndex) {
+    String tableKey = dependency.writes().get(0).tableKey();
+    return dependency.changesKey()
+        && dependency.localTable().fills.stream()
+            .anyMatch(
+                fill -> fill.entryIndex() < mergeIndex && fill.readColumns().containsKey(tableKey));
   }
 
   /**

@@ -75,6 +75,18 @@ final class TableSuccession {
         .toList();
   }
 
+  /** Returns the copies of the tables that no element of {@code successors} continues. */
+  static List<Successor> listKeyChanges(List<Successor> successors) {
+    return successors.stream()
+        .filter(
+            copy -> {
+              Table origin = copy.lineage().getOrigin();
+              return origin != null
+                  && successors.stream().noneMatch(other -> origin.equals(other.previous()));
+            })
+        .toList();
+  }
+
   /** The table with the origin's name comes first, and then the renamed origin itself. */
   private static int rankCandidate(Successor candidate) {
     if (isSameName(

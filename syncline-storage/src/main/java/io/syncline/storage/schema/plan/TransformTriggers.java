@@ -167,6 +167,33 @@ final class TransformTriggers {
     }
   }
 
+  /**
+   * Refuses a trigger that the file fires before a key change and does not keep. Sites apply those
+   * writes together with the key change, and fire only the new table's triggers.
+   */
+  void checkKeyChange(TableSuccession.Successor successor, Diagnostics diagnostics) {
+    for (TriggerVersion version :
+        listLastVersions(
+            candidate ->
+                candidate.originId == getOriginId(successor.lineage())
+                    && candidate.firingWrites.stream().anyMatch(write -> !write.isCopy()))) {
+      if (version.trigger.parseSql().findWrittenTables().stream().anyMatch(this::keepsLocalRows)
+          && draft.getObjects().stream()
+              .noneMatch(
+                  other ->
+                      other.isTrigger()
+                          && other.belongsTo(successor.info().name())
+                          && version.isReplacedBy(other))) {
+        diagnostics.setLocation(version.trigger.getKey());
+        diagnostics.addObstacle(
+            Text.format(
+                "the file fires it and removes it, and sites apply those writes only with the key change of %s",
+                successor.info().name()),
+            "split the file between the data statements and the rebuild");
+      }
+    }
+  }
+
   /** Returns the triggers that the file's UPDATE statements fire. */
   Collection<SchemaObject> listTriggers() {
     return listLastVersions(

@@ -120,8 +120,10 @@ final class PlainScriptRun {
             entry ->
                 runOrRefuse(
                     "the statement at line " + entry.line(), () -> runStatement(session, entry)));
+
     runOrRefuse("the final commit", session::finishScript);
     conflictClauses.restoreIndexes();
+    violatedIndexes.checkDuplicateCounts();
   }
 
   private void runStatement(ScriptSession session, MigrationScript.Entry entry) {
