@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""P1, P2: a snapshot with two flipped bits must not overwrite the last intact copy of a value that no log has."""
+"""P1, P2: a snapshot with two flipped bits must not destroy the last intact copy of a value that no log has."""
 
-from support import check_rebuilt, flip_note_bit
-from fleet import Fleet, run_scenario
+from support import check_rebuilt, flip_note_bit, wait_for_note
+from fleet import Fleet, check_true, run_scenario
 from history.support import JOB_SCHEMA_SQL, NOTE_SQL, stop_server
 from replication.support import try_sync
 
@@ -22,6 +22,15 @@ def load_damaged_snapshot(fleet: Fleet, is_control: bool) -> None:
     for site in fleet.devices * 2:
         try_sync(fleet, site)
     check_rebuilt(fleet, "a")
+    if not is_control:
+        for site in fleet.devices:
+            result = try_sync(fleet, site)
+            check_true(result.returncode == 1 and "--keep site" in result.stderr, f"sync of site={site}: {result}")
+            listed_rows = fleet.query_rows(site, "SELECT site_row FROM syncline_differences WHERE NOT is_repaired")
+            check_true("'new'" in listed_rows[0][0], f"site={site} has listed_rows={listed_rows}")
+        fleet.run_command("compare", "a", "--keep", "site")
+    wait_for_note(fleet, "hq", "new")
+    fleet.sync_all()
     fleet.check_all_devices(NOTE_SQL, [("new",)])
 
 

@@ -2,16 +2,18 @@ package io.syncline.storage;
 
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
 import io.syncline.storage.batch.CommonHistory;
+import io.syncline.storage.batch.Delivery;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.integrity.BitErrors;
 import io.syncline.storage.integrity.ContentScanner;
-import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.integrity.HeldValues;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowStateReader;
@@ -29,16 +31,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a snapshot from silently overwriting the last intact copy of a value. Two values with one
- * timestamp show that either the snapshot or this site is damaged, but not which.
+ * timestamp show that either the snapshot or this site is damaged, but not which. This site's value
+ * becomes one of the {@link HeldValues} before the load, so a crash cannot lose it.
  */
 final class SnapshotCrossCheck {
   private static final int ROWS_PER_TRANSACTION = 32;
   private static final int MAX_ROW_COUNT = 10_000;
-  private static final String SNAPSHOT_NAME = "a snapshot";
 
   private final Replica replica;
   private final Database database;
@@ -46,11 +47,15 @@ final class SnapshotCrossCheck {
   private final Clock clock;
   private boolean isRebuild;
 
+  /** The rows that a depot should check against its log. */
+  private final Map<RowReference, List<Dispute>> disputesByRow = new TreeMap<>();
+
   /**
-   * The rows that a depot should check against its log, with those of this site's cells that a join
-   * restores or a rebuild lists.
+   * This site's value of a cell, and the snapshot's.
+   *
+   * @param isRestored whether the site shows {@code value} after the load, instead of holding it
    */
-  private final Map<RowReference, List<Cell>> disputedCells = new TreeMap<>();
+  private record Dispute(Value value, Cell replacement, boolean isRestored) {}
 
   /** Use an instance for one load. */
   SnapshotCrossCheck(Replica replica, Clock clock) {
@@ -63,71 +68,34 @@ final class SnapshotCrossCheck {
   /** Runs {@code join}, and keeps this site's disputed values until a comparison decides. */
   MergeResult checkJoin(Path snapshotFile, Supplier<MergeResult> join) {
     findDisputes(snapshotFile);
+    forEachRowGroup(rows -> database.runInTransaction(() -> rows.forEach(this::holdValues)));
     MergeResult result = join.get();
-    forEachRepairGroup(repairs -> replica.applyRepairs(repairs));
+    forEachRowGroup(
+        rows -> replica.applyRepairs(rows.stream().map(this::createRestoration).toList()));
     return result;
   }
 
   /**
-   * Runs {@code rebuild}, and keeps a disputed value until a comparison decides if a flipped bit in
-   * the snapshot explains it. It only lists the others, because a revoked depot can have forged
-   * them.
+   * Runs {@code rebuild}. A revoked depot can have forged a disputed value, so the site shows it
+   * only if a flipped bit in the snapshot explains it.
    */
   MergeResult checkRebuild(Path snapshotFile, Supplier<MergeResult> rebuild) {
     isRebuild = true;
-    findDisputes(snapshotFile);
-    MergeResult result = rebuild.get();
-    forEachRepairGroup(
-        repairs -> {
-          database.runInTransaction(() -> repairs.forEach(this::listReplacedRow));
-          replica.applyRepairs(
-              repairs.stream().map(SnapshotCrossCheck::selectFlippedValues).toList());
-        });
-    return result;
-  }
-
-  /** Restricts {@code undo} to the values that differ from the loaded ones in one bit. */
-  private static RowRepair selectFlippedValues(RowRepair undo) {
-    RowVersion loaded = undo.compared();
-    List<Value> values = new ArrayList<>(Objects.requireNonNull(loaded.values()));
-    List<Value> siteValues = Objects.requireNonNull(Objects.requireNonNull(undo.other()).values());
-    for (int index = 0; index < values.size(); index++) {
-      if (BitErrors.differsInOneBit(values.get(index), siteValues.get(index))) {
-        values.set(index, siteValues.get(index));
-      }
-    }
-    return new RowRepair(
-        RowRepair.Action.RESTORE,
-        loaded,
-        new RowVersion(loaded.table(), loaded.key(), loaded.clock(), values),
-        SNAPSHOT_NAME);
-  }
-
-  /** Also lists the row as unresolved, so that the next comparison has a depot check its log. */
-  private void listReplacedRow(RowRepair undo) {
-    RowVersion replaced = Objects.requireNonNull(undo.other());
-    RowVersion kept = Objects.requireNonNull(selectFlippedValues(undo).other());
-    if (!Objects.equals(replaced.values(), kept.values())) {
-      new Differences(database)
-          .addDifference(
-              new RowRepair(RowRepair.Action.REPLACE, replaced, undo.compared(), SNAPSHOT_NAME),
-              true,
-              clock.getEpochMillis());
-    }
-    new Differences(database).addSuspect(undo, clock.getEpochMillis());
+    return checkJoin(snapshotFile, rebuild);
   }
 
   private void findDisputes(Path snapshotFile) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
       ReplicaSchema schema = replica.getSchema();
       ReplicaSchema snapshotSchema = new ReplicaSchema(snapshot, replica.getSiteId(), clock);
-      int version = catalog.getVersion();
+      int version = snapshotSchema.getVersion();
       if (version == 0
-          || snapshotSchema.getVersion() != version
+          || version > catalog.getVersion()
           || snapshotSchema.getSchemaHash(version) != schema.getSchemaHash(version)
           || !schema.findDrift().isEmpty()) {
         return;
       }
+      Catalog snapshotCatalog = snapshotSchema.getCatalog();
       replica.runWithoutFsync(() -> replica.getOutbox().reconcileRows(catalog));
       database.callInSnapshot(
           () -> {
@@ -140,11 +108,12 @@ final class SnapshotCrossCheck {
                     CommonHistory history = new CommonHistory(database, snapshot);
                     ContentScanner.forEachDifferingPart(
                         database,
+                        selectCommonTables(catalog, snapshotCatalog),
                         snapshot,
-                        catalog,
+                        selectCommonTables(snapshotCatalog, catalog),
                         ScanPosition.START,
                         Long.MAX_VALUE,
-                        rows -> compareRows(snapshot, history, rows));
+                        rows -> compareRows(snapshot, snapshotCatalog, history, rows));
                     return true;
                   });
             }
@@ -153,80 +122,103 @@ final class SnapshotCrossCheck {
     }
   }
 
-  private void compareRows(Database snapshot, CommonHistory history, Set<RowReference> rows) {
+  /** Returns the live tables of {@code source} that {@code other} has with the same keys. */
+  private static List<Table> selectCommonTables(Catalog source, Catalog other) {
+    return source.getLiveTables().stream()
+        .filter(
+            table -> {
+              Table otherTable = other.findTable(table.getId());
+              return otherTable != null
+                  && !otherTable.isDropped()
+                  && table.hasKeyValuesOf(otherTable);
+            })
+        .toList();
+  }
+
+  private void compareRows(
+      Database snapshot, Catalog snapshotCatalog, CommonHistory history, Set<RowReference> rows) {
     try (RowStateReader states = new RowStateReader(database, replica.getOutbox(), catalog, rows);
         RowStateReader snapshotStates = new RowStateReader(snapshot)) {
       for (RowReference row : rows) {
-        if (disputedCells.size() < MAX_ROW_COUNT && states.findUnsealedEdits(row) == null) {
+        if (disputesByRow.size() < MAX_ROW_COUNT) {
           Table table = catalog.getTable(row.tableId());
           RowState state = states.readState(table, row.key());
-          RowState other = snapshotStates.readState(table, row.key());
-          if (!listDisputedCells(
-                  table, history.zeroCommonWrites(state), history.zeroCommonWrites(other))
-              .isEmpty()) {
-            disputedCells.put(
-                row,
-                listDisputedCells(table, state, other).stream()
-                    .filter(cell -> isRebuild || !canLoseTie(cell, other))
-                    .toList());
+          RowState other =
+              snapshotStates.readState(snapshotCatalog.getTable(row.tableId()), row.key());
+          RowState edits = states.findUnsealedEdits(row);
+          for (Cell cell :
+              state.isVisible() && other.isVisible() ? state.cells() : List.<Cell>of()) {
+            Cell otherCell = other.findCell(cell.columnId());
+            if (otherCell != null
+                && (edits == null
+                    || (edits.deleteTime() == null && edits.findCell(cell.columnId()) == null))
+                && isDisputed(table.getColumn(cell.columnId()), cell, otherCell, history)) {
+              addDispute(row, cell, otherCell, history);
+            }
           }
         }
       }
     }
   }
 
-  /** A clone can write another value with the same timestamp, and the greater one wins. */
-  private static boolean canLoseTie(Cell cell, RowState other) {
-    return cell.timestamp().clock() != 0
-        && cell.requireValue()
-                .compareTo(Objects.requireNonNull(other.findCell(cell.columnId())).requireValue())
-            < 0;
+  private void addDispute(RowReference row, Cell cell, Cell other, CommonHistory history) {
+    List<Dispute> disputes = disputesByRow.computeIfAbsent(row, unused -> new ArrayList<>());
+    Timestamp time = cell.timestamp().clock() == 0 ? other.timestamp() : cell.timestamp();
+    // A clone can write another value with the same timestamp, and the greater one wins.
+    boolean canLoseTie =
+        cell.requireValue().compareTo(other.requireValue()) < 0 && !history.hasSiteMerged(time);
+    // A timestamp with site id 0, other than time zero, is only a bound.
+    if (!canLoseTie && (time.siteId() != 0 || time.clock() == 0)) {
+      disputes.add(
+          new Dispute(
+              cell.requireValue(),
+              new Cell(cell.columnId(), time, other.value()),
+              cell.timestamp().equals(other.timestamp())
+                  && (!isRebuild
+                      || BitErrors.differsInOneBit(cell.requireValue(), other.requireValue()))));
+    }
   }
 
-  private static List<Cell> listDisputedCells(Table table, RowState state, RowState other) {
-    return state.cells().stream()
-        .filter(
-            cell ->
-                isDisputed(table.getColumn(cell.columnId()), cell, other.findCell(cell.columnId())))
-        .toList();
-  }
-
-  /** A timestamp with site id 0, other than time zero, is only a bound. */
-  private static boolean isDisputed(Column column, Cell cell, @Nullable Cell other) {
-    return other != null
-        && !column.isDropped()
+  private static boolean isDisputed(Column column, Cell cell, Cell other, CommonHistory history) {
+    return !column.isDropped()
         && column.derivation() == null
-        && cell.timestamp().equals(other.timestamp())
-        && (cell.timestamp().siteId() != 0 || cell.timestamp().clock() == 0)
-        && !Objects.equals(cell.value(), other.value());
+        && !Objects.equals(cell.value(), other.value())
+        && (cell.timestamp().equals(other.timestamp())
+            || (history.findDelivery(cell.timestamp()) == Delivery.COMMON
+                && history.findDelivery(other.timestamp()) == Delivery.COMMON));
   }
 
-  /** Passes the repairs that would put the disputed values back. */
-  private void forEachRepairGroup(Consumer<List<RowRepair>> consumer) {
-    List<RowRepair> repairs = new ArrayList<>();
-    disputedCells.forEach(
-        (row, cells) -> {
-          Table table = catalog.getTable(row.tableId());
-          RowVersion loaded =
-              database.callInSnapshot(() -> RowVersion.readVersion(database, table, row.key()));
-          if (loaded.values() != null) {
-            List<Value> values = new ArrayList<>(loaded.values());
-            cells.forEach(
-                cell ->
-                    values.set(
-                        table.getCellColumns().indexOf(table.getColumn(cell.columnId())),
-                        cell.requireValue()));
-            repairs.add(
-                new RowRepair(
-                    RowRepair.Action.RESTORE,
-                    loaded,
-                    new RowVersion(table, row.key(), loaded.clock(), values),
-                    SNAPSHOT_NAME));
-          }
-        });
-    for (int start = 0; start < repairs.size(); start += ROWS_PER_TRANSACTION) {
-      consumer.accept(
-          repairs.subList(start, Math.min(repairs.size(), start + ROWS_PER_TRANSACTION)));
+  private void holdValues(RowReference row) {
+    for (Dispute dispute : Objects.requireNonNull(disputesByRow.get(row))) {
+      new HeldValues(database)
+          .holdValue(row, dispute.value, dispute.replacement, HeldValues.SNAPSHOT_NAME);
+    }
+  }
+
+  /** The repair also lists the values that stay held. */
+  private RowRepair createRestoration(RowReference row) {
+    Table table = catalog.getTable(row.tableId());
+    RowVersion loaded =
+        database.callInSnapshot(() -> RowVersion.readVersion(database, table, row.key()));
+    List<Value> heldValues = new HeldValues(database).restoreValues(loaded).values();
+    List<Value> values = loaded.values() == null ? null : new ArrayList<>(loaded.values());
+    for (Dispute dispute : Objects.requireNonNull(disputesByRow.get(row))) {
+      int index = table.getCellColumns().indexOf(table.getColumn(dispute.replacement.columnId()));
+      if (dispute.isRestored && values != null && heldValues != null) {
+        values.set(index, heldValues.get(index));
+      }
+    }
+    return new RowRepair(
+        RowRepair.Action.RESTORE,
+        loaded,
+        new RowVersion(table, row.key(), loaded.clock(), values),
+        HeldValues.SNAPSHOT_NAME);
+  }
+
+  private void forEachRowGroup(Consumer<List<RowReference>> consumer) {
+    List<RowReference> rows = List.copyOf(disputesByRow.keySet());
+    for (int start = 0; start < rows.size(); start += ROWS_PER_TRANSACTION) {
+      consumer.accept(rows.subList(start, Math.min(rows.size(), start + ROWS_PER_TRANSACTION)));
     }
   }
 }

@@ -13,6 +13,7 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,16 +35,18 @@ final class CompareCommand extends SiteCommand {
 
   @Option(
       names = "--keep",
-      paramLabel = "site|depot",
+      paramLabel = "site|depot|held",
       description =
-          "For each row that the depot cannot decide: 'site' sends this site's row as a new edit, and 'depot' takes the depot's.")
+          "For each row that the depot cannot decide: 'site' sends this site's row as a new edit, and 'depot' takes the depot's. 'held' sends the values that repairs have replaced.")
   @Nullable String keptSide;
 
   @Mixin ReportOption reportOption;
 
   @Override
   void validateArguments() {
-    checkUsage(keptSide == null || keptSide.matches("site|depot"), "--keep must be site or depot");
+    checkUsage(
+        keptSide == null || keptSide.matches("site|depot|held"),
+        "--keep must be site, depot or held");
   }
 
   @Override
@@ -51,7 +54,7 @@ final class CompareCommand extends SiteCommand {
     Resolution resolution =
         keptSide == null
             ? Resolution.AUTOMATIC
-            : keptSide.equals("site") ? Resolution.KEEP_SITE : Resolution.KEEP_DEPOT;
+            : Resolution.valueOf("KEEP_" + keptSide.toUpperCase(Locale.ROOT));
     ComparisonResult result;
     try (NodeRuntime runtime = new NodeRuntime(getContext());
         DeviceNode device = runtime.createDevice(site, SyncListener.NONE)) {

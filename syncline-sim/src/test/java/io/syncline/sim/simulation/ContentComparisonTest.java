@@ -7,6 +7,7 @@ import io.syncline.sim.simulation.fleet.BitFlips;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.integrity.ComparisonResult;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,8 +103,9 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
         .containsExactly("a=value-0", "b=other");
   }
 
-  @Test
-  void rebuildMakesLastDepotCheckFlippedValueAgainstItsLog() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void rebuildMakesLastDepotCheckFlippedValueAgainstItsLog(int flipCount) {
     SimulatedSite stolen = fleet.addSite("stolen", Role.DEPOT);
     syncDevice(laptop, stolen);
     fleet.stopSite(stolen);
@@ -110,10 +113,20 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
         headquarters.callSite(
             (environment, site) -> new Headquarters(environment, site).revokeSite("stolen")));
     flipBit(headquarters, "value-0".getBytes(StandardCharsets.UTF_8));
+    if (flipCount == 2) {
+      flipBit(headquarters, "value-".getBytes(StandardCharsets.UTF_8));
+    }
 
-    assertThat(syncAndCompare(laptop).problem()).isNull();
+    ComparisonResult result = syncAndCompare(laptop);
 
-    assertThat(readDifferences(laptop)).isEmpty();
+    assertThat(result.problem()).isNull();
+    if (flipCount == 1) {
+      assertThat(result.warnings()).isEmpty();
+      assertThat(readDifferences(laptop)).isEmpty();
+    } else {
+      assertThat(result.warnings()).singleElement().asString().contains("syncline_differences");
+      assertThat(readDifferences(laptop)).contains("job ['a'] 1 \"state\" = 'value-0'");
+    }
     assertThat(readJobs(laptop)).isEqualTo(readJobs(headquarters)).contains("a=value-0");
   }
 
@@ -259,6 +272,14 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     assertThat(List.of(headquarters, south))
         .allSatisfy(depot -> assertThat(readJobs(depot)).contains("old=adopted-0"));
     assertThat(readDifferences(north)).containsExactly("job ['old'] 0 \"state\" = 'adopted-1'");
+
+    keepDepotRows(north);
+    fleet.skipTime(Duration.ofHours(2));
+    fleet.getScheduler().runFor(200_000);
+
+    assertThat(List.of(headquarters, north, south))
+        .allSatisfy(depot -> assertThat(readJobs(depot)).contains("old=adopted-0"));
+    assertThat(readDifferences(headquarters)).isEmpty();
   }
 
   @ParameterizedTest
@@ -277,8 +298,7 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
       keepSiteRows(first);
       syncAndCompare(second);
     } else {
-      fleet.awaitResult(
-          first.callDevice(device -> device.compareContents(List.of(), Resolution.KEEP_DEPOT)));
+      keepDepotRows(first);
     }
 
     assertThat(syncAndCompare(first).problem()).isNull();
@@ -305,40 +325,126 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
         .hasSize(resolution == Resolution.KEEP_SITE ? 3 : 2);
   }
 
+  /** The values differ from the logged one in many bits, differ in one, and are its predecessor. */
   @ParameterizedTest
-  @CsvSource({"false, 0", "false, 21", "true, 0", "true, 21"})
-  void keepsUpdateWithoutCaptureUntilUserDecides(boolean isDepotUpdated, int dayCount) {
+  @CsvSource({
+    "false, 0, done",
+    "false, 21, done",
+    "false, 0, value-3",
+    "false, 21, value-3",
+    "false, 0, value-0",
+    "true, 0, done",
+    "true, 21, done",
+    "true, 0, value-3",
+    "true, 0, value-0"
+  })
+  void keepsUpdateWithoutCaptureUntilUserDecides(
+      boolean isDepotUpdated, int dayCount, String value) {
     SimulatedSite tablet = addDevice("tablet");
+    commitSql(headquarters, "UPDATE job SET state = 'value-2' WHERE id = 'a'");
+    settleFleet();
     fleet.skipTime(Duration.ofDays(dayCount));
     fleet.getScheduler().runFor(10_000);
     syncAndCompare(laptop);
     SimulatedSite author = isDepotUpdated ? headquarters : laptop;
-    writeWithoutCapture(author, "UPDATE job SET state = 'done' WHERE id = 'a'");
+    writeWithoutCapture(author, "UPDATE job SET state = '" + value + "' WHERE id = 'a'");
+
     syncAndCompare(laptop);
     syncAndCompare(tablet);
+    syncAndCompare(laptop);
+    boolean isHeld = isDepotUpdated || !value.equals("done");
+    checkListedValue(author, value, isHeld);
+    assertThat(readJobs(laptop)).contains(isHeld ? "a=value-2" : "a=" + value);
+    assertThat(readJobs(tablet)).contains("a=value-2");
 
-    assertThat(syncAndCompare(laptop).problem()).contains("['a']", "--keep site");
-    assertThat(readJobs(author)).contains("a=done");
-    assertThat(readJobs(tablet)).contains("a=value-0");
-
-    keepSiteRows(laptop);
+    fleet.awaitResult(
+        author.compareContents(isHeld ? Resolution.KEEP_HELD : Resolution.KEEP_SITE, headquarters));
+    settleFleet();
     assertThat(syncAndCompare(tablet).problem()).isNull();
-    assertThat(readJobs(tablet))
-        .isEqualTo(readJobs(headquarters))
-        .contains(isDepotUpdated ? "a=value-0" : "a=done");
+    assertThat(listLastingWarnings(author)).isEmpty();
+    assertThat(readJobs(tablet)).isEqualTo(readJobs(headquarters)).contains("a=" + value);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void repairsStaleValueOnEitherSideFromLog(boolean isDepotDamaged) {
+  @CsvSource({"false, value-0", "true, value-0", "true, unlogged"})
+  void repairsStaleValueOnEitherSideFromLog(boolean isDepotDamaged, String staleValue) {
+    SimulatedSite damaged = isDepotDamaged ? headquarters : laptop;
     commitSql(laptop, "UPDATE job SET state = 'done' WHERE id = 'a'");
     syncAndCompare(laptop);
-    writeWithoutCapture(
-        isDepotDamaged ? headquarters : laptop, "UPDATE job SET state = 'value-0' WHERE id = 'a'");
+    writeWithoutCapture(damaged, "UPDATE job SET state = '" + staleValue + "' WHERE id = 'a'");
 
     assertThat(syncAndCompare(laptop).problem()).isNull();
+    keepSiteRows(damaged);
 
     assertThat(readJobs(laptop)).isEqualTo(readJobs(headquarters)).contains("a=done");
+    checkListedValue(damaged, staleValue, true);
+  }
+
+  @Test
+  void repairsDeviceThatJoinedFromDamagedDepot() {
+    writeWithoutCapture(headquarters, "UPDATE job SET state = 'damaged' WHERE id = 'a'");
+    SimulatedSite tablet = addDevice("tablet");
+    assertThat(readJobs(tablet)).contains("a=damaged");
+    syncAndCompare(laptop);
+
+    assertThat(syncAndCompare(tablet).problem()).isNull();
+
+    assertThat(readJobs(tablet)).isEqualTo(readJobs(headquarters)).contains("a=value-0");
+    checkListedValue(headquarters, "damaged", true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE job SET state = 'later' WHERE id = 'a'",
+        "UPDATE job SET state = 'later'; UPDATE job SET state = 'value-0'",
+        "DELETE FROM job WHERE id = 'a'"
+      })
+  void laterEditSupersedesHeldValue(String sql) {
+    writeWithoutCapture(headquarters, "UPDATE job SET state = 'held' WHERE id = 'a'");
+    syncAndCompare(laptop);
+    checkListedValue(headquarters, "held", true);
+    commitSql(laptop, sql);
+    List<String> expectedJobs = readJobs(laptop);
+    settleFleet();
+
+    fleet.awaitResult(headquarters.compareContents(Resolution.KEEP_HELD, headquarters));
+
+    assertThat(readJobs(headquarters)).isEqualTo(expectedJobs);
+    assertThat(listLastingWarnings(headquarters)).isEmpty();
+    assertThat(readDifferences(headquarters)).containsExactly("job ['a'] 1 \"state\" = 'held'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, worse,",
+    "21, worse,",
+    "21, damaged,",
+    "0, worse, ALTER TABLE job ADD price; ALTER TABLE note DROP body",
+    "0, worse, DROP TABLE note; CREATE TABLE extra(id INTEGER PRIMARY KEY)"
+  })
+  void snapshotDoesNotDiscardContradictedValue(
+      int dayCount, String value, @Nullable String migration) {
+    fleet.skipTime(Duration.ofDays(dayCount));
+    fleet.getScheduler().runFor(10_000);
+    syncAndCompare(laptop);
+    writeWithoutCapture(headquarters, "UPDATE job SET state = '" + value + "' WHERE id = 'a'");
+    Path file = directory.resolve("snapshot.db");
+    headquarters.getReplica().writeSnapshot(file);
+    if (migration != null) {
+      fleet.awaitResult(fleet.publishMigration(headquarters, replica -> migration));
+      syncAndCompare(laptop);
+    }
+
+    laptop.getReplica().mergeSnapshot(file);
+
+    if (dayCount == 0) {
+      assertThat(readJobs(laptop)).contains("a=value-0");
+    } else {
+      checkListedValue(laptop, "value-0", false);
+    }
+    assertThat(syncAndCompare(laptop).problem()).isNull();
+    assertThat(readJobs(laptop)).contains("a=value-0");
   }
 
   @Test
@@ -360,8 +466,10 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
         .containsExactly("adopted-0");
   }
 
-  @Test
-  void comparesEveryPartWithinWeekWhileBothSitesWrite() {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void comparesEveryPartWithinWeekWhileBothSitesWrite(
+      boolean isDepotDamaged, boolean isBitFlipped) {
     commitSql(
         headquarters,
         """
@@ -369,10 +477,12 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
         INSERT INTO note SELECT char(65 + number % 3 + number % 2 * 32), number / 2.0, zeroblob(100000) FROM series""");
     syncAndCompare(laptop);
     writeWithoutCapture(
-        laptop,
-        "UPDATE note SET body = CAST(x'01' || zeroblob(99999) AS BLOB) WHERE number IN (1, 1.5, 2, 149, 149.5, 150)");
+        isDepotDamaged ? headquarters : laptop,
+        "UPDATE note SET body = "
+            + (isBitFlipped ? "CAST(x'01' || zeroblob(99999) AS BLOB)" : "'damaged'")
+            + " WHERE number IN (1, 1.5, 2, 149, 149.5, 150)");
 
-    long repairedRowCount = 0;
+    boolean isRepaired = isDepotDamaged || isBitFlipped;
     for (int day = 0; day < 7; day++) {
       fleet.skipTime(Duration.ofDays(1));
       syncDevice(laptop);
@@ -390,13 +500,15 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
         fleet.getScheduler().runFor(5);
       }
       ComparisonResult result = fleet.awaitResult(comparison);
-      assertThat(result.problem()).isNull();
+      assertThat(result.problem() == null)
+          .isEqualTo(isRepaired || readDifferences(laptop).isEmpty());
       assertThat(result.comparedByteCount()).isLessThan(20_000_000);
-      repairedRowCount += result.repairedRowCount();
     }
 
-    assertThat(repairedRowCount).isEqualTo(6);
-    assertThat(readDifferences(headquarters)).isEmpty();
+    assertThat(readDifferences(isDepotDamaged ? headquarters : laptop)).hasSize(6);
+    assertThat(readDifferences(isDepotDamaged ? laptop : headquarters)).isEmpty();
+    assertThat(queryStrings(headquarters, "SELECT job FROM note WHERE body = 'damaged'")).isEmpty();
+    assertThat(keepDepotRows(laptop).repairedRowCount()).isEqualTo(isRepaired ? 0 : 6);
     settleFleet();
   }
 
@@ -457,9 +569,27 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     return fleet.awaitResult(device.callDevice(DeviceNode::awaitComparison));
   }
 
+  private static void checkListedValue(SimulatedSite site, String value, boolean isRepaired) {
+    assertThat(readDifferences(site))
+        .containsExactly("job ['a'] " + (isRepaired ? 1 : 0) + " \"state\" = '" + value + "'");
+    assertThat(listLastingWarnings(site))
+        .singleElement()
+        .asString()
+        .contains(isRepaired ? "--keep held" : "--keep site");
+  }
+
+  private static List<String> listLastingWarnings(SimulatedSite site) {
+    Replica replica = site.getReplica();
+    return FileWarnings.listWarnings(
+        replica.getDatabase(), replica.getSchema().getCatalog(), Long.MAX_VALUE);
+  }
+
+  private ComparisonResult keepDepotRows(SimulatedSite site) {
+    return fleet.awaitResult(site.compareContents(Resolution.KEEP_DEPOT, headquarters));
+  }
+
   private void keepSiteRows(SimulatedSite site) {
-    fleet.awaitResult(
-        site.callDevice(device -> device.compareContents(List.of(), Resolution.KEEP_SITE)));
+    fleet.awaitResult(site.compareContents(Resolution.KEEP_SITE, headquarters));
   }
 
   private void flipBit(SimulatedSite site, byte[] pattern) {

@@ -50,6 +50,13 @@ public final class CommonHistory {
         : delivery;
   }
 
+  /**
+   * Returns whether the site has each batch of the other replica that can write at {@code time}.
+   */
+  public boolean hasSiteMerged(Timestamp time) {
+    return siteDeliveries.apply(time) == Delivery.COMMON;
+  }
+
   /** Returns {@code row} as if the writes that both have merged before a horizon were adopted. */
   public RowState zeroCommonWrites(RowState row) {
     List<Cell> cells = new ArrayList<>(row.cells());

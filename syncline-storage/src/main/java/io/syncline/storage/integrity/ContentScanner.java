@@ -70,8 +70,13 @@ public final class ContentScanner {
    */
   public ScanPosition scanRange(
       Catalog catalog, ScanPosition start, ScanPosition end, long byteLimit) {
+    return scanTables(catalog.getLiveTables(), start, end, byteLimit);
+  }
+
+  private ScanPosition scanTables(
+      List<Table> tables, ScanPosition start, ScanPosition end, long byteLimit) {
     maxByteCount = byteLimit;
-    for (Table table : catalog.getLiveTables()) {
+    for (Table table : tables) {
       for (boolean isClockScan : new boolean[] {false, true}) {
         int startOrder = start.compareScan(table, isClockScan);
         int endOrder = end.compareScan(table, isClockScan);
@@ -205,14 +210,33 @@ public final class ContentScanner {
       ScanPosition start,
       long byteLimit,
       Consumer<Set<RowReference>> consumer) {
+    forEachDifferingPart(
+        database,
+        catalog.getLiveTables(),
+        other,
+        catalog.getLiveTables(),
+        start,
+        byteLimit,
+        consumer);
+  }
+
+  /** For files at two schema versions. The lists must have the same table ids and keys. */
+  public static void forEachDifferingPart(
+      Database database,
+      List<Table> tables,
+      Database other,
+      List<Table> otherTables,
+      ScanPosition start,
+      long byteLimit,
+      Consumer<Set<RowReference>> consumer) {
     ScanPosition position = start;
     long remaining = byteLimit;
     while (remaining > 0 && !position.equals(ScanPosition.END)) {
-      Part part = scanPart(database, catalog, position, ScanPosition.END, PART_BYTES);
-      Part otherPart = scanPart(other, catalog, position, part.end(), 2L * PART_BYTES);
+      Part part = scanPart(database, tables, position, ScanPosition.END, PART_BYTES);
+      Part otherPart = scanPart(other, otherTables, position, part.end(), 2L * PART_BYTES);
       ScanPosition end = otherPart.end();
       if (!end.equals(part.end())) {
-        part = scanPart(database, catalog, position, end, Long.MAX_VALUE);
+        part = scanPart(database, tables, position, end, Long.MAX_VALUE);
       }
       remaining -= part.byteCount();
       Set<RowReference> rows = new TreeSet<>();
@@ -230,10 +254,10 @@ public final class ContentScanner {
   private record Part(Set<Entry> entries, ScanPosition end, long byteCount) {}
 
   private static Part scanPart(
-      Database database, Catalog catalog, ScanPosition start, ScanPosition end, long byteLimit) {
+      Database database, List<Table> tables, ScanPosition start, ScanPosition end, long byteLimit) {
     Set<Entry> entries = new HashSet<>();
     ContentScanner scanner = new ContentScanner(database, Long.MAX_VALUE, entries::add);
-    ScanPosition reached = scanner.scanRange(catalog, start, end, byteLimit);
+    ScanPosition reached = scanner.scanTables(tables, start, end, byteLimit);
     return new Part(entries, reached, scanner.getByteCount());
   }
 }

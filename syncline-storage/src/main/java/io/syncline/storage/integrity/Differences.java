@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ public final class Differences {
 
   private static final int MAX_SHORT_VALUE_BYTES = 2 << 10;
 
+  private static final long HELD_ROW_STATE = -3;
+  private static final long REPAIRED_HELD_ROW_STATE = -4;
+
   private final Database database;
 
   public Differences(Database database) {
@@ -33,6 +37,8 @@ public final class Differences {
 
   /**
    * {@code repaired_millis} is 0 while a difference is unresolved, and -1 if it is only suspected.
+   * It is -2 in a record of {@link HeldValues}, and -3 (unresolved) or -4 (repaired) in the listing
+   * of their row.
    */
   public static void createTables(Database database) {
     database.executeScript(
@@ -52,8 +58,8 @@ public final class Differences {
             """
             DROP VIEW IF EXISTS syncline_differences;
             CREATE VIEW syncline_differences AS SELECT datetime(found_millis / 1000, 'unixepoch') AS found_time,
-          table_name, key_text AS row_key, repaired_millis > 0 AS is_repaired, other_site, site_row, other_row
-        FROM _syncline_difference WHERE repaired_millis >= 0"""));
+          table_name, key_text AS row_key, repaired_millis NOT IN (0, -3) AS is_repaired, other_site, site_row, other_row
+        FROM _syncline_difference WHERE repaired_millis NOT IN (-1, -2)"""));
   }
 
   /** Lists the row of {@code repair}, in the caller's transaction. */
@@ -66,9 +72,37 @@ public final class Differences {
     putDifference(repair, -1, nowMillis);
   }
 
+  void addHeldRow(RowRepair listing, boolean isRepaired, long nowMillis) {
+    insertDifference(listing, isRepaired ? REPAIRED_HELD_ROW_STATE : HELD_ROW_STATE, nowMillis);
+  }
+
+  boolean isListedAsHeld(RowReference row) {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_difference WHERE repaired_millis IN (?, ?) AND table_id = ? AND row_key = ?",
+            HELD_ROW_STATE,
+            REPAIRED_HELD_ROW_STATE,
+            row.tableId(),
+            row.key().getBytes())
+        != 0;
+  }
+
+  void resolveHeldRow(RowReference row, long nowMillis) {
+    database.execute(
+        "UPDATE _syncline_difference SET repaired_millis = max(?, 1) WHERE repaired_millis IN (?, ?) AND table_id = ? AND row_key = ?",
+        nowMillis,
+        HELD_ROW_STATE,
+        REPAIRED_HELD_ROW_STATE,
+        row.tableId(),
+        row.key().getBytes());
+  }
+
   private void putDifference(RowRepair repair, long repairedMillis, long nowMillis) {
+    removeUnresolved(repair.compared().getReference());
+    insertDifference(repair, repairedMillis, nowMillis);
+  }
+
+  private void insertDifference(RowRepair repair, long repairedMillis, long nowMillis) {
     RowVersion row = repair.compared();
-    removeUnresolved(row.getReference());
     database.execute(
         "INSERT INTO _syncline_difference VALUES (?, ?, ?, ?, ?, ?, ?, NULL, NULL)",
         repairedMillis,
@@ -84,7 +118,8 @@ public final class Differences {
         "site_row",
         row,
         (index, value) ->
-            repairedMillis > 0 && (otherValues == null || !value.equals(otherValues.get(index))));
+            (repairedMillis > 0 || repairedMillis <= HELD_ROW_STATE)
+                && (otherValues == null || !value.equals(otherValues.get(index))));
     storeValues("other_row", other, (index, value) -> false);
   }
 
@@ -97,17 +132,19 @@ public final class Differences {
 
   /** Returns the unresolved and the suspected rows of the live tables. */
   public List<RowReference> listUnresolved(Catalog catalog) {
-    return listRows(catalog, -1);
+    return listRows(catalog, -1, 0);
   }
 
-  private List<RowReference> listRows(Catalog catalog, long minRepairedMillis) {
+  private List<RowReference> listRows(
+      Catalog catalog, long minRepairedMillis, long maxRepairedMillis) {
     Set<Integer> liveTableIds =
         catalog.getLiveTables().stream().map(Table::getId).collect(Collectors.toSet());
     return database
         .queryList(
-            "SELECT table_id, row_key FROM _syncline_difference WHERE repaired_millis BETWEEN ? AND 0",
+            "SELECT table_id, row_key FROM _syncline_difference WHERE repaired_millis BETWEEN ? AND ?",
             row -> new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))),
-            minRepairedMillis)
+            minRepairedMillis,
+            maxRepairedMillis)
         .stream()
         .filter(row -> liveTableIds.contains(row.tableId()))
         .toList();
@@ -115,7 +152,26 @@ public final class Differences {
 
   /** Describes the unresolved differences, with the remedy. */
   public Optional<String> findProblem(Catalog catalog) {
-    List<RowReference> rows = listRows(catalog, 0);
+    return Stream.concat(
+            describeDifferingRows(catalog).stream(), describeHeldRows(catalog).stream())
+        .reduce((first, second) -> first + "; " + second);
+  }
+
+  private Optional<String> describeHeldRows(Catalog catalog) {
+    List<RowReference> rows = listRows(catalog, HELD_ROW_STATE, HELD_ROW_STATE);
+    return rows.stream()
+        .findFirst()
+        .map(
+            first ->
+                Text.format(
+                    "a snapshot has replaced this site's values in %s (first in table %s at key %.200s) without a later edit; see the view syncline_differences, then run 'syncline compare DIR --keep site' to send them as edits, or '--keep depot'",
+                    formatRowCount(rows.size()),
+                    catalog.getTable(first.tableId()).getName(),
+                    first.key()));
+  }
+
+  private Optional<String> describeDifferingRows(Catalog catalog) {
+    List<RowReference> rows = listRows(catalog, 0, 0);
     return rows.stream()
         .findFirst()
         .map(
@@ -127,15 +183,20 @@ public final class Differences {
                     first.key()));
   }
 
-  /** Describes the repairs at or after {@code sinceMillis}. */
+  /** Describes the repairs at or after {@code sinceMillis}, and those whose values are held. */
   public Optional<String> describeRepairs(long sinceMillis) {
     return database.queryFirst(
-        "SELECT count(*), group_concat(DISTINCT table_name) FROM _syncline_difference WHERE repaired_millis >= max(?, 1) HAVING count(*) > 0",
+        "SELECT count(*), group_concat(DISTINCT table_name), max(repaired_millis = ?2) FROM _syncline_difference WHERE repaired_millis >= max(?1, 1) OR repaired_millis = ?2 HAVING count(*) > 0",
         row ->
             Text.format(
-                "repaired %s of %s that differed from other sites; the view syncline_differences has the replaced values",
-                formatRowCount(row.getLong(0)), row.getString(1)),
-        sinceMillis);
+                "repaired %s of %s that differed from other sites; the view syncline_differences has the replaced values%s",
+                formatRowCount(row.getLong(0)),
+                row.getString(1),
+                row.getLong(2) == 0
+                    ? ""
+                    : ". If a client wrote them with triggers disabled, send them with 'syncline compare DIR --keep held'; '--keep depot' discards them"),
+        sinceMillis,
+        REPAIRED_HELD_ROW_STATE);
   }
 
   /** Deletes every record, for a copy of the file that becomes another site. */

@@ -65,6 +65,25 @@ public final class RowContents {
   }
 
   /**
+   * Returns the cells for which {@code other} has another value at the same timestamp. Damage and
+   * an UPDATE with triggers disabled both cause that, and can leave identical files.
+   */
+  public List<Cell> listContradictedCells(RowContents other) {
+    if (!isConsistent || !other.isConsistent || !state.isVisible() || !other.state.isVisible()) {
+      return List.of();
+    }
+    return state.cells().stream()
+        .filter(
+            cell -> {
+              Cell otherCell = other.state.findCell(cell.columnId());
+              return otherCell != null
+                  && hasSameTimestamp(cell, otherCell)
+                  && !Objects.equals(cell.value(), otherCell.value());
+            })
+        .toList();
+  }
+
+  /**
    * Returns whether this version has every write of {@code other} and a further one, or only this
    * one is consistent.
    */

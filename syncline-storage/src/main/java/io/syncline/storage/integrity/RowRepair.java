@@ -14,6 +14,14 @@ public record RowRepair(
   public enum Action {
     /** Stores the other site's version, and lists the replaced one. */
     REPLACE,
+    /** Stores the other site's version, and adds the replaced values to the {@link HeldValues}. */
+    HOLD,
+    /** Updates the listing of the row's held values. */
+    REVIEW_HELD,
+    /** Stores the row's held values, and records them as a new edit. */
+    REPLICATE_HELD,
+    /** Accepts the replacements of the row's held values. */
+    RELEASE_HELD,
     /** Records this site's version as a new edit. */
     REPLICATE,
     /** Undoes what a snapshot did to the row by storing {@code other}, and has it compared. */

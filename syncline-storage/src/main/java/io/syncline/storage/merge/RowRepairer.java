@@ -10,11 +10,13 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.integrity.HeldValues;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowOperation;
+import io.syncline.storage.row.RowValues;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.schema.definition.VersionDependentIndexes;
@@ -101,6 +103,8 @@ public final class RowRepairer {
 
   private void applyRepair(RowRepair repair, MergeResult result) {
     Differences differences = new Differences(database);
+    HeldValues heldValues = new HeldValues(database);
+    long nowMillis = stores.clock.getEpochMillis();
     RowVersion compared = repair.compared();
     boolean isDeleteUnsent =
         new ConvertedDeletes(database, stores.siteId).explainsDifference(repair);
@@ -113,24 +117,64 @@ public final class RowRepairer {
         ? RowRepair.Action.REPLICATE
         : repair.action()) {
       case REPLACE -> {
-        replaceRow(compared, Objects.requireNonNull(repair.other()));
-        differences.addDifference(repair, true, stores.clock.getEpochMillis());
-        result.addChangedKeys(compared.table(), Stream.of(compared.key()));
-        result.addAppliedEdits(1);
+        storeVersion(compared, Objects.requireNonNull(repair.other()), result);
+        differences.addDifference(repair, true, nowMillis);
       }
+      case HOLD -> {
+        RowVersion replacement = Objects.requireNonNull(repair.other());
+        holdValues(compared, replacement, repair.otherSiteName());
+        storeVersion(compared, replacement, result);
+        differences.removeUnresolved(compared.getReference());
+      }
+      case REVIEW_HELD -> heldValues.updateListing(compared, /* isLoadPossible= */ true, nowMillis);
+      case REPLICATE_HELD -> {
+        RowVersion restored = heldValues.restoreValues(compared);
+        if (!restored.hasSameContents(compared)) {
+          storeVersion(compared, restored, result);
+          recordEdit(restored, compared);
+        }
+        heldValues.updateListing(restored, /* isLoadPossible= */ true, nowMillis);
+      }
+      case RELEASE_HELD -> heldValues.releaseValues(compared.getReference(), nowMillis);
       case REPLICATE -> {
         recordEdit(compared, repair.other());
         // A depot that has lost the row holds the edit until the row is compared again.
-        differences.addSuspect(repair, stores.clock.getEpochMillis());
+        differences.addSuspect(repair, nowMillis);
       }
       case RESTORE -> {
         RowVersion restored = Objects.requireNonNull(repair.other());
         replaceRow(compared, restored);
-        differences.addSuspect(repair, stores.clock.getEpochMillis());
+        heldValues.updateListing(restored, /* isLoadPossible= */ false, nowMillis);
+        differences.addSuspect(repair, nowMillis);
       }
-      case LIST -> differences.addDifference(repair, false, stores.clock.getEpochMillis());
+      case LIST -> differences.addDifference(repair, false, nowMillis);
       case UNLIST -> differences.removeUnresolved(compared.getReference());
     }
+  }
+
+  private void holdValues(RowVersion row, RowVersion replacement, String otherSiteName) {
+    Table table = row.table();
+    RowState state =
+        RowValues.completeClock(table, row.key(), replacement.clock(), replacement.values());
+    for (Cell cell : listChangedCells(row, replacement)) {
+      int index = table.getCellColumns().indexOf(table.getColumn(cell.columnId()));
+      Cell write = state.findCell(cell.columnId());
+      new HeldValues(database)
+          .holdValue(
+              row.getReference(),
+              cell.requireValue(),
+              (write == null ? cell : write)
+                  .withValue(Objects.requireNonNull(replacement.values()).get(index)),
+              otherSiteName);
+    }
+  }
+
+  private void storeVersion(RowVersion compared, RowVersion replacement, MergeResult result) {
+    replaceRow(compared, replacement);
+    new HeldValues(database)
+        .updateListing(replacement, /* isLoadPossible= */ false, stores.clock.getEpochMillis());
+    result.addChangedKeys(compared.table(), Stream.of(compared.key()));
+    result.addAppliedEdits(1);
   }
 
   void replaceRow(RowVersion compared, RowVersion replacement) {

@@ -7,6 +7,7 @@ import io.syncline.core.value.Value;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.sqlite.Database;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,10 @@ final class RemovedWrites {
 
   private final Database database;
   private final OutboxEditor editor;
-  private final Set<Integer> tableIds = new HashSet<>();
+
+  /** For each table with removed writes, their least {@link #getValueSequence}. */
+  private final Map<Integer, Long> firstSequencesByTableId = new HashMap<>();
+
   private final NavigableMap<Long, Integer> statementNumbersByLastSequence = new TreeMap<>();
 
   RemovedWrites(Database database, Catalog catalog) {
@@ -61,7 +65,17 @@ final class RemovedWrites {
                 statementNumbersByLastSequence.putIfAbsent(
                     sequence, statementNumbersByLastSequence.size() + 1));
     if (!cascades.isEmpty()) {
-      editor.forEachWrite(0, Long.MAX_VALUE, this::markDependentWrite);
+      Set<Integer> movedTableIds = new HashSet<>();
+      editor.forEachWrite(
+          0,
+          Long.MAX_VALUE,
+          write -> {
+            if (write.operation() == OutboxEditor.Operation.DELETE
+                && overwritesRemovedValue(write)) {
+              movedTableIds.add(write.table().getId());
+            }
+          });
+      editor.forEachWrite(0, Long.MAX_VALUE, write -> markDependentWrite(write, movedTableIds));
     }
   }
 
@@ -81,9 +95,26 @@ final class RemovedWrites {
         .orElse(1);
   }
 
-  private void markDependentWrite(OutboxEditor.Write write) {
-    if (write.operation() != OutboxEditor.Operation.DELETE
-        && containsTable(write.table())
+  /**
+   * Marks {@code write} if it can include a removed value.
+   *
+   * @param movedTableIds the tables in which a row with a removed value was deleted. An INSERT can
+   *     have moved that value to another key
+   */
+  private void markDependentWrite(OutboxEditor.Write write, Set<Integer> movedTableIds) {
+    int tableId = write.table().getId();
+    boolean canBeMovedRow =
+        write.operation() == OutboxEditor.Operation.INSERT
+            && movedTableIds.contains(tableId)
+            && firstSequencesByTableId.getOrDefault(tableId, Long.MAX_VALUE) < write.lastSequence();
+    if (canBeMovedRow
+        || (write.operation() != OutboxEditor.Operation.DELETE && overwritesRemovedValue(write))) {
+      addColumnId(write, DEPENDENT_MARKER);
+    }
+  }
+
+  private boolean overwritesRemovedValue(OutboxEditor.Write write) {
+    return containsTable(write.table())
         && database
             .queryList(
                 "SELECT column_id FROM temp._syncline_removed WHERE table_id = ? AND row_key = ? AND first_sequence < ?",
@@ -93,9 +124,10 @@ final class RemovedWrites {
                 write.lastSequence())
             .stream()
             .anyMatch(
-                columnId -> columnId == ALL_COLUMNS || write.values().containsKey(columnId))) {
-      addColumnId(write, DEPENDENT_MARKER);
-    }
+                columnId ->
+                    columnId == ALL_COLUMNS
+                        || (columnId >= 0 && write.operation() == OutboxEditor.Operation.DELETE)
+                        || write.values().containsKey(columnId));
   }
 
   private void removeCascade(DropCascades.Cascade cascade) {
@@ -112,7 +144,7 @@ final class RemovedWrites {
   }
 
   boolean containsTable(Table table) {
-    return tableIds.contains(table.getId());
+    return firstSequencesByTableId.containsKey(table.getId());
   }
 
   Set<Integer> findColumnIds(Table table, RowKey key) {
@@ -134,14 +166,22 @@ final class RemovedWrites {
   }
 
   private void addWrite(OutboxEditor.Write write) {
-    tableIds.add(write.table().getId());
     boolean isUpdate = write.operation() == OutboxEditor.Operation.UPDATE;
     for (int columnId : isUpdate ? write.values().keySet() : Set.of(ALL_COLUMNS)) {
       addColumnId(write, columnId);
+      firstSequencesByTableId.merge(
+          write.table().getId(), getValueSequence(write, columnId), Math::min);
     }
   }
 
-  /** {@code first_sequence} excludes a DELETE and a write of NULL, which leave no value to read. */
+  /** Returns the maximum for a DELETE and a write of NULL, which leave no value to read. */
+  private static long getValueSequence(OutboxEditor.Write write, int columnId) {
+    return write.operation() == OutboxEditor.Operation.DELETE
+            || Value.NULL.equals(write.values().get(columnId))
+        ? Long.MAX_VALUE
+        : write.lastSequence();
+  }
+
   private void addColumnId(OutboxEditor.Write write, int columnId) {
     database.execute(
         """
@@ -150,10 +190,7 @@ final class RemovedWrites {
         write.table().getId(),
         write.key().getBytes(),
         columnId,
-        write.operation() == OutboxEditor.Operation.DELETE
-                || Value.NULL.equals(write.values().get(columnId))
-            ? Long.MAX_VALUE
-            : write.lastSequence(),
+        getValueSequence(write, columnId),
         write.lastSequence());
   }
 }

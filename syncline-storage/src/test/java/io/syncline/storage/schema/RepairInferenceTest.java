@@ -188,6 +188,10 @@ class RepairInferenceTest {
       textBlock =
           """
           $REBUILD; UPDATE stock SET quantity = quantity - 1 => 1
+          $REBUILD; UPDATE stock SET id = id + 10 => 1
+          $REBUILD; UPDATE stock SET id = id + 10; UPDATE stock SET id = id + 10 => 1
+          $REBUILD; INSERT INTO stock SELECT id + 10, quantity, note FROM stock; DELETE FROM stock WHERE id < 10 => 1
+          UPDATE stock SET id = id + 10; $REBUILD => 0
           $REBUILD; REPLACE INTO stock SELECT id, quantity - 1, note FROM stock => 1
           $REBUILD; UPDATE stock SET note = 1 => 0
           UPDATE stock SET quantity = quantity - 1; $REBUILD => 0

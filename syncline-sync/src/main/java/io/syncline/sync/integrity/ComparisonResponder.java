@@ -6,6 +6,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.integrity.ContentScanner;
+import io.syncline.storage.integrity.HeldValues;
 import io.syncline.storage.integrity.RowContents;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowRepair;
@@ -145,17 +146,16 @@ final class ComparisonResponder {
     }
   }
 
-  private void answerRow(RowReference row, ComparedRow peerRow, RowState allLoggedWrites) {
+  private void answerRow(RowReference row, ComparedRow peerRow, RowState loggedWrites) {
     RowVersion stored =
         RowVersion.readVersion(
             replica.getDatabase(),
             replica.getSchema().getCatalog().getTable(row.tableId()),
             row.key());
-    RowState loggedWrites = loggedValues.removeOverwrittenCells(allLoggedWrites, stored);
-    // The log also refutes a damaged value that a snapshot has copied to the peer.
+    // A depot shows the logged value, because its snapshots would spread any other.
     RowVersion version = stored.withWrittenValues(removeTieLosers(loggedWrites, stored));
     if (!Objects.equals(version.values(), stored.values())) {
-      repairs.add(new RowRepair(RowRepair.Action.REPLACE, stored, version, "the log"));
+      repairs.add(new RowRepair(RowRepair.Action.HOLD, stored, version, "the log"));
     }
     ComparedRow.Builder answer =
         ComparisonMessages.encodeVersion(version, request.getCollectedClock());
@@ -199,8 +199,14 @@ final class ComparisonResponder {
       RowState evidence =
           loggedValues.removeOverwrittenCells(
               datedWrites, peerVersion.keepEqualClock(version, collectedClock));
+      // A value that this depot holds can have reached the peer in its snapshot.
+      HeldValues heldValues = new HeldValues(replica.getDatabase());
       answer.setIsConfirmed(
-          contents.resultsFrom(peerContents, version.zeroShownWrites(evidence, collectedClock)));
+          peer.role().isDepot()
+              || contents.resultsFrom(
+                  peerContents, version.zeroShownWrites(evidence, collectedClock))
+              || peerContents.listContradictedCells(contents).stream()
+                  .allMatch(cell -> heldValues.containsValue(row, cell)));
       return;
     }
     int voteCount = 1 + votes.listVoters(row, contents.computeHash()).size();
@@ -215,7 +221,9 @@ final class ComparisonResponder {
         || (isPeerTrusted && peerContents.shouldReplace(contents, isOutvoted))) {
       repairs.add(
           new RowRepair(
-              RowRepair.Action.REPLACE,
+              contents.listContradictedCells(peerContents).isEmpty()
+                  ? RowRepair.Action.REPLACE
+                  : RowRepair.Action.HOLD,
               version,
               peerVersion.keepEqualClock(version, request.getCollectedClock()),
               peer.name()));

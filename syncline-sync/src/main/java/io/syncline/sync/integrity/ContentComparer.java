@@ -5,6 +5,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.integrity.HeldValues;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.UnsettledRows;
 import io.syncline.storage.log.VersionVector;
@@ -52,6 +53,9 @@ public final class ContentComparer {
   private int skippedPollCount;
   private int checkedClocksVersion;
   private boolean isClosed;
+
+  /** Written by the worker of the replica. */
+  private volatile boolean hasHeldValues;
 
   /** Calls {@code listener} after each transaction that has replaced rows. */
   public ContentComparer(NodeServices services, Consumer<MergeResult> listener) {
@@ -191,6 +195,7 @@ public final class ContentComparer {
                             replica -> {
                               acquireSchedule(replica);
                               schedule.recordPosition(replica);
+                              hasHeldValues = !new HeldValues(replica.getDatabase()).isEmpty();
                               boolean isDue = isPartDue.getAsBoolean();
                               return Map.entry(
                                   isDue || repeatsUnresolved
@@ -240,6 +245,8 @@ public final class ContentComparer {
         .thenCompose(unused -> started.start(rows, isPartDue))
         .handle((unused, failure) -> findPostponement(failure))
         .thenCompose(
+            postponement -> resolveHeldValues(resolution).thenApply(unused -> postponement))
+        .thenCompose(
             postponement -> {
               long repairCount = writer.getRepairedRowCount() - initialRepairCount;
               long byteCount = started.getComparedByteCount();
@@ -267,6 +274,13 @@ public final class ContentComparer {
                                           replica.getSchema().getCatalog(),
                                           services.getClock().getEpochMillis()))));
             });
+  }
+
+  private CompletableFuture<Void> resolveHeldValues(Resolution resolution) {
+    if (isClosed || (resolution == Resolution.AUTOMATIC && !hasHeldValues)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return new HeldValueResolver(reader, writer, resolution).resolveRows();
   }
 
   private void acquireSchedule(Replica replica) {

@@ -16,8 +16,8 @@ import java.util.Set;
 import java.util.zip.CRC32C;
 
 /**
- * The values that a depot's log has for some rows, including the overwritten ones. A stored value
- * that contradicts the log counts as damage only if a flipped bit or a stale page explains it.
+ * The values that a depot's log has for some rows, including the overwritten ones. They decide only
+ * which of two contradicting values a device shows; it keeps the other too.
  */
 final class LoggedValues {
   private final Map<RowReference, Set<ValueHash>> hashesByRow = new HashMap<>();

@@ -9,6 +9,8 @@ public enum Resolution {
   AUTOMATIC,
   /** Records this site's row as a new edit. */
   KEEP_SITE,
+  /** Like {@link #AUTOMATIC}, and sends the values that repairs have replaced as new edits. */
+  KEEP_HELD,
   /** Replaces this site's row by the depot's. */
   KEEP_DEPOT
 }

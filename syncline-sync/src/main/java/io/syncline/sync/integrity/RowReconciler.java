@@ -203,13 +203,17 @@ final class RowReconciler {
       voters.add(earlier.depot());
     }
     boolean isConfirmed = answer.getIsConfirmed() || voters.size() > 1;
+    boolean isContradicted =
+        other != null
+            && resolution != Resolution.KEEP_DEPOT
+            && !contents.listContradictedCells(other.toContents(collectedClock)).isEmpty();
     if (other != null
         && other.isConsistent()
         && (resolution == Resolution.KEEP_DEPOT
             || other.toContents(collectedClock).shouldReplace(contents, isConfirmed))) {
       RowRepair repair =
           new RowRepair(
-              RowRepair.Action.REPLACE,
+              isContradicted ? RowRepair.Action.HOLD : RowRepair.Action.REPLACE,
               version,
               other.keepEqualClock(version, collectedClock),
               depotName);

@@ -9,6 +9,8 @@ import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.integrity.ComparisonResult;
+import io.syncline.sync.integrity.Resolution;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
@@ -230,6 +232,16 @@ public final class SimulatedSite {
           device.watchDepots(List.of());
           return CompletableFuture.completedFuture(true);
         });
+  }
+
+  /** Runs {@code syncline compare}, on a device or a depot. */
+  public CompletableFuture<ComparisonResult> compareContents(
+      Resolution resolution, SimulatedSite... depots) {
+    Function<DeviceNode, CompletableFuture<ComparisonResult>> operation =
+        client ->
+            client.compareContents(
+                Stream.of(depots).map(SimulatedSite::getAddress).toList(), resolution);
+    return isDepot() ? requireProcess().callNewClient(operation) : callDevice(operation);
   }
 
   public <T> CompletableFuture<T> callDevice(Function<DeviceNode, CompletableFuture<T>> operation) {

@@ -32,6 +32,7 @@ final class SiteProcess {
   private final CompletableFuture<Node> node;
   private final List<CompletableFuture<?>> operations = new ArrayList<>();
 
+  private SyncSettings settings = SyncSettings.DEFAULT;
   private boolean hasCrashed;
 
   /** Exactly one of the components is not null. */
@@ -71,6 +72,7 @@ final class SiteProcess {
       SyncSettings settings,
       @Nullable Address address) {
     this.environment = environment;
+    this.settings = settings;
     site = environment.getEventLoop().startOperation(() -> openSite(directory, credentials));
     node = site.thenCompose(openSite -> startNode(openSite, settings, address));
   }
@@ -92,6 +94,19 @@ final class SiteProcess {
     return trackOperation(
         node.thenCompose(
             started -> operation.apply(Objects.requireNonNull(started.device(), "not a device"))));
+  }
+
+  /** Runs {@code operation} on a further client, as a command beside {@code serve} does. */
+  <T> CompletableFuture<T> callNewClient(Function<DeviceNode, CompletableFuture<T>> operation) {
+    return callSite(
+        (unused, openSite) -> {
+          DeviceNode client = new DeviceNode(environment, openSite, settings, SyncListener.NONE);
+          CompletableFuture<T> result = operation.apply(client);
+          return result
+              .handle((value, failure) -> client)
+              .thenCompose(DeviceNode::stop)
+              .thenCompose(stopped -> result);
+        });
   }
 
   CompletableFuture<?> callPreviousNode(Function<PreviousNode, CompletableFuture<?>> operation) {

@@ -1,0 +1,69 @@
+package io.syncline.sync.integrity;
+
+import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.HeldValues;
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.integrity.RowRepair;
+import io.syncline.storage.integrity.RowVersion;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.protocol.StorageWorker;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Applies the user's decision to the {@link HeldValues}, or without one updates their listing. */
+record HeldValueResolver(
+    StorageWorker<Replica> reader, RepairWriter writer, Resolution resolution) {
+  CompletableFuture<Void> resolveRows() {
+    return reader
+        .submit(this::listDueRows)
+        .thenCompose(
+            rows -> {
+              CompletableFuture<Void> work = CompletableFuture.completedFuture(null);
+              for (RowReference row : rows) {
+                work = work.thenCompose(unused -> resolveRow(row));
+              }
+              return work;
+            });
+  }
+
+  private List<RowReference> listDueRows(Replica replica) {
+    HeldValues heldValues = new HeldValues(replica.getDatabase());
+    if (!replica.getSchema().findDrift().isEmpty()) {
+      return List.of();
+    }
+    return heldValues.listRows(replica.getSchema().getCatalog()).stream()
+        .filter(
+            row ->
+                chooseAction(replica, row) != RowRepair.Action.REVIEW_HELD
+                    || !heldValues.isListingCurrent(readVersion(replica, row)))
+        .toList();
+  }
+
+  private CompletableFuture<Void> resolveRow(RowReference row) {
+    return reader
+        .submit(
+            replica ->
+                List.of(
+                    new RowRepair(chooseAction(replica, row), readVersion(replica, row), null, "")))
+        .thenCompose(writer::applyRepairs);
+  }
+
+  /** {@link Resolution#KEEP_SITE} for another row must not spread a value that a log refutes. */
+  private RowRepair.Action chooseAction(Replica replica, RowReference row) {
+    boolean isUnresolved = new HeldValues(replica.getDatabase()).isUnresolved(row);
+    if (resolution == (isUnresolved ? Resolution.KEEP_SITE : Resolution.KEEP_HELD)) {
+      return RowRepair.Action.REPLICATE_HELD;
+    }
+    return resolution == Resolution.KEEP_DEPOT
+        ? RowRepair.Action.RELEASE_HELD
+        : RowRepair.Action.REVIEW_HELD;
+  }
+
+  private static RowVersion readVersion(Replica replica, RowReference row) {
+    Database database = replica.getDatabase();
+    return database.callInSnapshot(
+        () ->
+            RowVersion.readVersion(
+                database, replica.getSchema().getCatalog().getTable(row.tableId()), row.key()));
+  }
+}
