@@ -6,10 +6,12 @@
 
 **Cause.** A rebuild took every differing value for a forgery. Any other load checked only 4 MiB.
 
-**Fix.** Every load at the site's schema version checks all rows. A rebuild keeps a value that differs in one bit, until a log or the operator decides.
+**Fix.** A load checks all rows, also across schema versions, and stores each contradicted value before it starts. A join restores the value; a greater one wins only if an unmerged
+batch can have written it. A rebuild, and a load that meets a collected timestamp, hold the value: `sync` exits with 1, and `compare --keep site` sends it to every site. A rebuild shows it only if it differs in one bit,
+because the revoked depot can have forged it.
 
-**Open.** A rebuild still replaces a value that differs in more, with a warning: a device does not record which depot supplied a value, so keeping it would keep forged ones. Any other load takes a greater value of an edited cell for the winner of a tie. A snapshot of another schema version is not checked.
+**Open.** A column that a migration has transformed is not checked. Nor is a load in which one side has collected the timestamps of edits that the other lacks.
 
-**Cost.** A load scans both files. A value forged in one bit stays on its device, listed, if no log has the write.
+**Cost.** A load scans both files. A damaged value that such a load replaces needs `compare --keep depot`.
 
-**Tests.** `repro/limits/snapshot_spreads_flipped_bit.py`, `ContentComparisonTest`. `repro/limits/rebuild_spreads_two_flipped_bits.py` is expected to fail.
+**Tests.** `repro/limits/snapshot_spreads_flipped_bit.py`, `repro/limits/rebuild_spreads_two_flipped_bits.py`, `ContentComparisonTest`.

@@ -1,4 +1,4 @@
-# The comparison reverted an UPDATE made with triggers disabled (partly fixed)
+# The comparison reverted an UPDATE made with triggers disabled
 
 **Found by** a model-run review of the content comparison.
 
@@ -6,10 +6,11 @@
 
 **Cause.** Every value that contradicted the log counted as damage.
 
-**Fix.** Only a value that a flipped bit or a stale page explains does. Any other stays and is listed, and `sync` exits with 1.
+**Fix.** On a device, a value that no flipped bit or stale page explains stays and is listed, and `sync` exits with 1. Any other, and each on a depot,
+is replaced and held: the site warns until the user decides, and `compare --keep held` sends it to every site.
 
-**Open.** An UPDATE that changes one bit, such as 10 to 11, or that restores an earlier logged value, leaves the same file as that damage. It is reverted, with a warning, and `syncline_differences` keeps it.
+**Limit.** An UPDATE from 10 to 11 overwrites the record in place, and leaves the same page as a flipped bit. One must be repaired and the other kept, so no site can show the right value in both cases.
 
-**Cost.** Damage of several bits needs `compare --keep`, and a snapshot can spread it meanwhile.
+**Cost.** The warning after a repair no longer expires. Damage of several bits on a device needs `compare --keep depot`.
 
-**Tests.** `repro/limits/comparison_reverts_uncaptured_update.py`, `ContentComparisonTest`. `repro/limits/comparison_reverts_one_bit_update.py` is expected to fail.
+**Tests.** `repro/limits/comparison_reverts_uncaptured_update.py`, `repro/limits/comparison_reverts_one_bit_update.py`, `ContentComparisonTest`.
