@@ -7,8 +7,11 @@
 **Cause.** `Reconciler` appended the value to the outbox, along which timestamps increase.
 
 **Fix.** It now writes the value into the records of that UPDATE. A write whose AFTER trigger did not run has no record to complete,
-and is still appended. Inserting one would renumber the outbox, but backups and restamped ranges identify edits by sequence.
+and inserting one would renumber the outbox. So it is still appended, with a marker, and `RepairStamper` dates it by its row's last record.
 
-**Cost.** None measured.
+**Open.** If the site writes that row again before its next sync, the repair gets the time of that write. An earlier time would
+put one row's edits out of order, from which a seal derives the replaced times.
 
-**Tests.** `repro/clients/reconciled_write_redated.py`, `OutboxTest`. `repro/clients/reconciled_insert_redated.py` is expected to fail.
+**Cost.** One more outbox row per repair. A reader remembers up to 50,000 rows; older ones get the time of the last edit.
+
+**Tests.** `repro/clients/reconciled_write_redated.py`, `repro/clients/reconciled_insert_redated.py`, `OutboxTest`, and `RepairTimeTest`, which has the expected failure.

@@ -4,15 +4,18 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.util.Text;
 import io.syncline.sim.model.Edit;
+import io.syncline.sim.model.RowId;
 import io.syncline.storage.Replica;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** The audited edits in one replica's outbox, and the bounds that their timestamps must keep. */
@@ -26,8 +29,14 @@ final class UnsealedEdits {
    */
   record SeenClocks(long appliedClock, long receivedClock) {}
 
-  /** An edit with its timestamp at the audit, and its site's state when it was made. */
-  private record AuditedEdit(Edit edit, SeenClocks seenClocks, long wallMillis) {}
+  /**
+   * An edit with its timestamp at the audit, and its site's state when it was made.
+   *
+   * @param changeMillis for a repair, the wall time of the last statement that changed its row, or
+   *     0
+   */
+  private record AuditedEdit(
+      Edit edit, SeenClocks seenClocks, long wallMillis, OptionalLong changeMillis) {}
 
   UnsealedEdits(PublishedSchema schema) {
     this.schema = schema;
@@ -63,7 +72,9 @@ final class UnsealedEdits {
     edits.forEach(
         (sequence, edit) ->
             editsBySequence.put(
-                sequence, new AuditedEdit(edit, seenClocks, findWallMillis(sequence))));
+                sequence,
+                new AuditedEdit(
+                    edit, seenClocks, findWallMillis(sequence), findChangeMillis(sequence, edit))));
     unauditedEffects.clear();
     return true;
   }
@@ -81,10 +92,17 @@ final class UnsealedEdits {
               "the outbox changed after the audit: %s, expected %s", edits, editsBySequence));
     }
     long previousClock = 0;
+    Map<RowId, Long> clocksByRow = new HashMap<>();
     for (Map.Entry<Long, Edit> entry : edits.entrySet()) {
       AuditedEdit audited = Objects.requireNonNull(editsBySequence.get(entry.getKey()));
-      checkEdit(entry.getValue(), audited, previousClock, hadClockError);
-      previousClock = entry.getValue().time().clock();
+      Edit edit = entry.getValue();
+      checkEdit(
+          edit, audited, previousClock, clocksByRow.getOrDefault(edit.rowId(), 0L), hadClockError);
+      clocksByRow.put(edit.rowId(), edit.time().clock());
+      previousClock = Math.max(previousClock, edit.time().clock());
+    }
+    if (edits.values().stream().map(Edit::time).distinct().count() != edits.size()) {
+      throw new PropertyViolationException("two edits have one timestamp: " + edits);
     }
     return List.copyOf(edits.values());
   }
@@ -94,14 +112,14 @@ final class UnsealedEdits {
     List<AuditedEdit> audited = List.copyOf(editsBySequence.values());
     long restampedCount = 0;
     for (int index = 0; index < edits.size(); index++) {
-      long wallClock = Timestamp.toClock(audited.get(index).wallMillis());
+      long wallClock = getMinWallClock(audited.get(index));
       restampedCount += edits.get(index).time().clock() < wallClock ? 1 : 0;
     }
     return restampedCount;
   }
 
   private static void checkEdit(
-      Edit edit, AuditedEdit audited, long previousClock, boolean hadClockError) {
+      Edit edit, AuditedEdit audited, long previousClock, long rowClock, boolean hadClockError) {
     Edit original = audited.edit();
     if (!original.equals(new Edit(edit.kind(), edit.rowId(), original.time(), edit.values()))) {
       throw new PropertyViolationException(
@@ -110,7 +128,12 @@ final class UnsealedEdits {
     SeenClocks seen = audited.seenClocks();
     long wallClock = Timestamp.toClock(audited.wallMillis());
     long minimumClock =
-        Math.max(Math.max(previousClock, seen.appliedClock()) + 1, hadClockError ? 0 : wallClock);
+        Math.max(
+            Math.max(
+                    audited.changeMillis().isPresent() ? rowClock : previousClock,
+                    seen.appliedClock())
+                + 1,
+            hadClockError ? 0 : getMinWallClock(audited));
     long maximumClock = Math.max(Math.max(previousClock, seen.receivedClock()) + 1, wallClock);
     if (edit.time().clock() < minimumClock || edit.time().clock() > maximumClock) {
       throw new PropertyViolationException(
@@ -120,7 +143,26 @@ final class UnsealedEdits {
     }
   }
 
-  /** A repair follows all statements and takes the time of the last one that reached the outbox. */
+  private static long getMinWallClock(AuditedEdit audited) {
+    return Timestamp.toClock(audited.changeMillis().orElse(audited.wallMillis()));
+  }
+
+  private OptionalLong findChangeMillis(long sequence, Edit edit) {
+    if (sequence <= unauditedEffects.get(unauditedEffects.size() - 1).lastSequence()) {
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(
+        unauditedEffects.stream()
+            .filter(
+                effect ->
+                    !Objects.equals(
+                        effect.before().rows().get(edit.rowId()),
+                        effect.after().rows().get(edit.rowId())))
+            .mapToLong(StatementEffect::wallMillis)
+            .reduce(0, (earlier, later) -> later));
+  }
+
+  /** A repair follows all statements, and is no later than the last one that reached the outbox. */
   private long findWallMillis(long sequence) {
     long lastSequence = unauditedEffects.get(unauditedEffects.size() - 1).lastSequence();
     return unauditedEffects.stream()

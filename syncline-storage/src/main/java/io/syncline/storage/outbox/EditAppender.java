@@ -16,6 +16,9 @@ import java.util.List;
 
 /** Appends edits that no trigger saw to the outbox, as the triggers would have recorded them. */
 final class EditAppender {
+  /** The id of a continuation record without values that precedes the end of a repair. */
+  static final int REPAIR_MARKER_ID = 1;
+
   private final Database database;
   private final Value julianDay;
 
@@ -30,16 +33,23 @@ final class EditAppender {
         change.insertTime() != null
             ? RecordKind.INSERT_END
             : change.deleteTime() != null ? RecordKind.DELETE_END : RecordKind.UPDATE_END;
-    appendEdit(
+    appendRecords(
         endKind,
         table,
         KeyVersions.toStoredValues(table, change.key()),
         change.cells().stream()
             .map(cell -> new ColumnValue(cell.columnId(), cell.requireValue()))
-            .toList());
+            .toList(),
+        false);
   }
 
-  void appendEdit(RecordKind endKind, Table table, List<Value> key, List<ColumnValue> cells) {
+  /** Appends an edit that completes the earlier records of its row, which also date it. */
+  void appendRepair(RecordKind endKind, Table table, List<Value> key, List<ColumnValue> cells) {
+    appendRecords(endKind, table, key, cells, true);
+  }
+
+  private void appendRecords(
+      RecordKind endKind, Table table, List<Value> key, List<ColumnValue> cells, boolean isRepair) {
     List<Value> startValues = new ArrayList<>(key);
     startValues.add(0, julianDay);
     appendRecord(endKind.getStartKind(), table.getId(), startValues);
@@ -50,6 +60,9 @@ final class EditAppender {
       } else {
         endValues.add(cell.value());
       }
+    }
+    if (isRepair) {
+      appendRecord(RecordKind.CONTINUATION, REPAIR_MARKER_ID, List.of());
     }
     appendRecord(endKind, table.getId(), endValues);
   }

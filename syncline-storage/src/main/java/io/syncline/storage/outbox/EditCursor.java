@@ -13,12 +13,14 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Unsealed edits in commit order, with strictly increasing timestamps. The exception is a site that
- * has a timestamp from the future: only the edits of rows with such a timestamp follow it.
+ * has a timestamp from the future: only the edits of rows with such a timestamp follow it. And
+ * within a transaction, an edit that {@link RepairStamper} dates can precede edits of other rows.
  */
 public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
   private static final Comparator<Cell> COLUMN_ORDER = Comparator.comparingInt(Cell::columnId);
@@ -39,7 +41,7 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
     stamper = new EditStamper(position.corrections);
     stamper.observeClock(position.clock);
     this.siteId = siteId;
-    nextWrite = readEditWrite(reader);
+    nextWrite = readEditWrite();
   }
 
   /** Sets how to find the stored clock of a row, and returns this cursor. */
@@ -66,10 +68,10 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
       throw new NoSuchElementException("no unsealed edit remains");
     }
     CommitPoints.Point point = commitPoints.findPrecedingPoint(write.sequence());
-    Timestamp timestamp = new Timestamp(stampWrite(write, point.clock()), siteId);
+    Timestamp timestamp = new Timestamp(stampWrite(write, point), siteId);
     position.sequence = write.sequence();
 
-    nextWrite = readEditWrite(reader);
+    nextWrite = readEditWrite();
     boolean isCommitPoint =
         nextWrite == null
             || commitPoints.findPrecedingPoint(nextWrite.sequence()).sequence() != point.sequence();
@@ -81,22 +83,41 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
         isCommitPoint);
   }
 
-  private long stampWrite(CapturedWrite write, long seenClock) {
+  private long stampWrite(CapturedWrite write, CommitPoints.Point point) {
+    long seenClock = point.clock();
     boolean hasSeenFuture = seenClock >= position.futureClock;
     stamper.observeClock(hasSeenFuture ? 0 : seenClock);
-    position.clock = stamper.stampEdit(write.sequence(), write.wallMillis());
+    OptionalLong repairClock =
+        reader.isAtRepair()
+            ? position.repairStamper.stampRepair(
+                write,
+                position.corrections,
+                point.sequence(),
+                hasSeenFuture ? 0 : seenClock,
+                position.clock)
+            : OptionalLong.empty();
+    long clock =
+        repairClock.isPresent()
+            ? repairClock.getAsLong()
+            : stamper.stampEdit(write.sequence(), write.wallMillis());
+    stamper.observeClock(clock);
+    position.clock = Math.max(position.clock, clock);
+    position.repairStamper.addEdit(write, clock);
     RowState stored = hasSeenFuture ? rowClocks.apply(write.table(), write.key()) : null;
     // The distance in the outbox keeps several edits of one row in order.
     return stored == null
-        ? position.clock
-        : Math.max(
-            position.clock, stored.getMaxClock() + 1 + write.sequence() - position.firstSequence);
+        ? clock
+        : Math.max(clock, stored.getMaxClock() + 1 + write.sequence() - position.firstSequence);
   }
 
-  private static @Nullable CapturedWrite readEditWrite(WriteReader reader) {
+  private @Nullable CapturedWrite readEditWrite() {
     CapturedWrite write = reader.readWrite();
     while (write != null && !write.isEdit()) {
-      write = reader.readWrite();
+      CapturedWrite next = reader.readWrite();
+      if (write.kind().isStart() && (next == null || !Reconciler.isPair(write, next))) {
+        position.repairStamper.addUnfinishedStart(write, position.clock);
+      }
+      write = next;
     }
     return write;
   }

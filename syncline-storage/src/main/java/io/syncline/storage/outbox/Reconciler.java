@@ -130,7 +130,7 @@ final class Reconciler {
     return isPair(start, next) && !(start.kind() == RecordKind.UPDATE_START && hasPriorValues);
   }
 
-  private static boolean isPair(@Nullable CapturedWrite start, CapturedWrite end) {
+  static boolean isPair(@Nullable CapturedWrite start, CapturedWrite end) {
     return start != null
         && end.kind().isEnd()
         && end.kind().getStartKind() == start.kind()
@@ -217,7 +217,7 @@ final class Reconciler {
   private boolean appendEdit(
       RecordKind kind, Table table, List<Value> key, List<ColumnValue> values) {
     if (appender != null) {
-      appender.appendEdit(kind, table, key, values);
+      appender.appendRepair(kind, table, key, values);
     }
     return true;
   }

@@ -29,6 +29,7 @@ final class WriteReader implements AutoCloseable {
 
   private final TextKeys textKeys = new TextKeys();
   private @Nullable CapturedWrite previousStart;
+  private boolean isAtRepair;
   private long lastSequence;
   private long wallMillis;
   private int lastKeyTableId;
@@ -58,12 +59,15 @@ final class WriteReader implements AutoCloseable {
 
   /** Returns the next start or end, or null after the last. */
   @Nullable CapturedWrite readWrite() {
+    isAtRepair = false;
     for (RecordKind kind = records.getKind(); kind != null; kind = records.getKind()) {
       if (kind.isEnd()) {
         previousStart = null;
         return readEnd(kind, catalog.getTable(records.getId()));
       } else if (!kind.isStart()) {
         // A placeholder, or a cell of a key change, whose insert has every column.
+        isAtRepair =
+            kind == RecordKind.CONTINUATION && records.getId() == EditAppender.REPAIR_MARKER_ID;
         records.advanceRow();
         continue;
       }
@@ -74,6 +78,11 @@ final class WriteReader implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /** Returns whether the {@link Reconciler} appended the end that was read last. */
+  boolean isAtRepair() {
+    return isAtRepair;
   }
 
   /** Can return null for a NULL key, which SQLite then refused or replaced by its default. */

@@ -1,0 +1,106 @@
+package io.syncline.storage.capture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.util.Text;
+import io.syncline.storage.ExpectedFailure;
+import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.ReadPosition;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The timestamps of writes whose AFTER trigger did not run. */
+class RepairTimeTest extends RestampingTestBase {
+  private static final String INSERT_SQL = "INSERT INTO task VALUES (3, 1, 1), (4, 1, 1)";
+
+  @BeforeEach
+  void createTasks() {
+    site.migrate("CREATE TABLE task(id INTEGER PRIMARY KEY, state, note)");
+    site.executeAsMerge("INSERT INTO task(id) VALUES (1), (2)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {INSERT_SQL, "UPDATE task SET state = 1", "DELETE FROM task"})
+  void keepsTimeOfStatementForNewAndResumedReaders(String sql) {
+    commitEdit();
+    long expectedMillis = executeWithoutEndRecords(sql);
+    site.execute(Outbox.RECORD_COMMIT_POINT_SQL);
+    commitEditAfter(0);
+    commitEditAfter(HOUR);
+    ReadPosition position = outbox.createPosition(null);
+    List<Long> resumedClocks = readClocks(position);
+
+    List<Long> clocks = readReconciledClocks();
+    resumedClocks.addAll(readClocks(position));
+
+    assertThat(clocks).hasSize(5).doesNotHaveDuplicates().isEqualTo(resumedClocks);
+    assertThat(clocks.subList(3, 5)).map(Timestamp::toEpochMillis).containsOnly(expectedMillis);
+  }
+
+  @Test
+  void removesClockErrorOfStatement() {
+    clock.setError(2 * HOUR);
+    long expectedMillis = executeWithoutEndRecords(INSERT_SQL);
+    outbox.recordClockRefusal(2 * HOUR, true);
+    setErrorAndSample(0);
+    commitEditAfter(DAY);
+    outbox.recordClockAccepted(0);
+
+    assertThat(readReconciledClocks())
+        .map(Timestamp::toEpochMillis)
+        .containsExactly(trueMillis.get(0), expectedMillis, expectedMillis);
+  }
+
+  @Test
+  void followsRecordedEditsOfItsRowAndReceivedClocks() {
+    long receivedClock = Timestamp.toClock(clock.getTrueMillis() + 3 * MINUTE);
+    outbox.recordReceivedClock(receivedClock);
+    executeWithoutEndRecords(INSERT_SQL);
+    site.execute("UPDATE task SET note = 2 WHERE id = 4");
+    commitEditAfter(HOUR);
+
+    List<Long> clocks = readReconciledClocks();
+
+    assertThat(clocks).hasSize(4).doesNotHaveDuplicates().allMatch(value -> value > receivedClock);
+    assertThat(clocks.get(3)).isStrictlyBetween(clocks.get(0), clocks.get(1));
+  }
+
+  @Test
+  @ExpectedFailure("cap7")
+  void keepsTimeOfStatementDespiteLaterWriteOfItsRow() {
+    long expectedMillis = executeWithoutEndRecords(INSERT_SQL);
+    clock.advanceTime(HOUR);
+    site.execute("UPDATE task SET note = 2 WHERE id = 4");
+
+    assertThat(Timestamp.toEpochMillis(readReconciledClocks().get(2))).isEqualTo(expectedMillis);
+  }
+
+  /** Returns the true time of {@code sql}. */
+  private long executeWithoutEndRecords(String sql) {
+    clock.advanceTime(MINUTE);
+    site.execute(
+        Text.format(
+            "CREATE TEMP TRIGGER skip AFTER %s ON task BEGIN SELECT RAISE(IGNORE); END; %s; DROP TRIGGER skip",
+            sql.substring(0, sql.indexOf(' ')), sql));
+    return clock.getTrueMillis();
+  }
+
+  private List<Long> readReconciledClocks() {
+    site.database.runInTransaction(() -> outbox.reconcileRows(site.getCatalog()));
+    return readClocks(outbox.createPosition(null));
+  }
+
+  private List<Long> readClocks(ReadPosition position) {
+    List<Long> clocks = new ArrayList<>();
+    try (EditCursor edits = outbox.readEdits(position, Long.MAX_VALUE, site.getCatalog())) {
+      edits.forEachRemaining(edit -> clocks.add(edit.change().getMaxClock()));
+    }
+    return clocks;
+  }
+}
