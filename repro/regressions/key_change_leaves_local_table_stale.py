@@ -20,13 +20,13 @@ CREATE TRIGGER local_delete AFTER DELETE ON job BEGIN DELETE FROM local_copy WHE
 """
 REBUILD_SQL = """
 CREATE TABLE new_job(id TEXT PRIMARY KEY, notes TEXT) STRICT;
-INSERT INTO new_job SELECT * FROM job;
+INSERT INTO new_job SELECT {0} FROM job;
 DROP TABLE job;
 ALTER TABLE new_job RENAME TO job;
 """
 
 
-def change_key_after_edits(fleet: Fleet, is_control: bool) -> None:
+def change_key_after_edits(fleet: Fleet, is_control: bool, columns: str = "*") -> None:
     fleet.start_headquarters(SCHEMA)
     fleet.publish_migration(MIRROR_SQL)
     fleet.add_devices("a")
@@ -35,10 +35,11 @@ def change_key_after_edits(fleet: Fleet, is_control: bool) -> None:
     )
     if is_control:
         fleet.sync_all()
-    fleet.publish_migration(REBUILD_SQL)
+    fleet.publish_migration(REBUILD_SQL.format(columns))
     fleet.sync_all()
     for table_name in ("job", "local_copy"):
         fleet.check_all_devices(f"SELECT * FROM {table_name} ORDER BY id", [("b", "seal"), ("c", "hose")])
 
 
-run_scenario(change_key_after_edits)
+if __name__ == "__main__":
+    run_scenario(change_key_after_edits)

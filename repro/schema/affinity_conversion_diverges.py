@@ -19,10 +19,10 @@ CASES = {
 }
 
 
-def compare_generated_values(fleet: Fleet, is_control: bool) -> None:
+def compare_generated_values(fleet: Fleet, is_control: bool, cases: dict = CASES) -> None:
     fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY);")
     inserts = {}
-    for table, (input_type, column, value, control_value) in CASES.items():
+    for table, (input_type, column, value, control_value) in cases.items():
         write_migration(
             fleet,
             f"CREATE TABLE {table}(id INTEGER PRIMARY KEY, input {input_type}, output {column} STORED);",
@@ -45,4 +45,5 @@ def compare_generated_values(fleet: Fleet, is_control: bool) -> None:
     check_equal(headquarters_rows, author_rows, "hq's generated values, compared with their author's")
 
 
-run_scenario(compare_generated_values)
+if __name__ == "__main__":
+    run_scenario(compare_generated_values)

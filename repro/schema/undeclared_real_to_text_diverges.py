@@ -5,43 +5,16 @@ The control uses values on which the SQLite versions agree. Python's sqlite3 mod
 """
 
 import sys
+from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, SetupError, check_equal, run_scenario
-from support import write_migration
+from fleet import run_scenario
+from schema.affinity_conversion_diverges import compare_generated_values
 
-# The input's type, the generated column, the trigger's value and the control's value.
 CASES = {
     "integer_column": ("INTEGER", "TEXT AS (input || ' h')", 0.1 + 0.2, 3),
     "json_number": ("TEXT", "TEXT AS (input ->> 'hours')", '{"hours":0.30000000000000004}', '{"hours":3}'),
 }
 
-
-def compare_generated_values(fleet: Fleet, is_control: bool) -> None:
-    fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY);")
-    inserts = {}
-    for table, (input_type, column, value, control_value) in CASES.items():
-        write_migration(
-            fleet,
-            f"CREATE TABLE {table}(id INTEGER PRIMARY KEY, input {input_type}, output {column} STORED);",
-        )
-        result = fleet.run_command("migrate", "hq", fleet.root / "migrations", "--yes", expected_code=None)
-        if result.returncode == 0:
-            inserts[table] = control_value if is_control else value
-        elif "Fix:" in result.stderr:
-            fleet.schema_version -= 1  # A refusal with a fix keeps the promise; the next file replaces this one.
-        else:
-            raise SetupError(f"migrate exited with {result.returncode}: {result.stderr}")
-    fleet.add_devices("a")
-    with fleet.open_database("a") as connection:
-        for table, value in inserts.items():
-            connection.execute(f"INSERT INTO {table} VALUES (1, ?)", (value,))
-    fleet.sync_all()
-    author_rows, headquarters_rows = (
-        {table: fleet.query_rows(site, f"SELECT output FROM {table}") for table in inserts} for site in ("a", "hq")
-    )
-    check_equal(headquarters_rows, author_rows, "hq's generated values, compared with their author's")
-
-
-run_scenario(compare_generated_values)
+run_scenario(partial(compare_generated_values, cases=CASES))

@@ -14,9 +14,9 @@ CREATE TABLE local_line(draft_id INTEGER REFERENCES local_draft ON DELETE CASCAD
 TRIGGER = "CREATE TRIGGER local_draft_delete AFTER DELETE ON local_draft BEGIN SELECT 1; END;"
 
 
-def replace_local_parent(fleet: Fleet, is_control: bool) -> None:
+def replace_local_parent(fleet: Fleet, is_control: bool, trigger_sql: str = TRIGGER) -> None:
     fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY);")
-    fleet.publish_migration(LOCAL_TABLES + ("" if is_control else TRIGGER))
+    fleet.publish_migration(LOCAL_TABLES + ("" if is_control else trigger_sql))
     fleet.add_devices("a")
     fleet.execute_sql("a", "INSERT INTO local_draft VALUES (1); INSERT INTO local_line VALUES (1)")
     fleet.publish_migration("PRAGMA foreign_keys = ON; REPLACE INTO local_draft VALUES (1);")
@@ -24,4 +24,5 @@ def replace_local_parent(fleet: Fleet, is_control: bool) -> None:
     fleet.check_all_devices("SELECT * FROM local_line", [])
 
 
-run_scenario(replace_local_parent)
+if __name__ == "__main__":
+    run_scenario(replace_local_parent)

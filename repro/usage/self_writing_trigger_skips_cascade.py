@@ -2,26 +2,14 @@
 """SCHEMA-14: a migration's REPLACE on a local table whose trigger writes that table runs its ON DELETE CASCADE."""
 
 import sys
+from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, run_scenario
+from fleet import run_scenario
+from usage.local_replace_skips_cascade import replace_local_parent
 
-LOCAL_TABLES = """
-CREATE TABLE local_draft(id INTEGER PRIMARY KEY);
-CREATE TABLE local_line(draft_id INTEGER REFERENCES local_draft ON DELETE CASCADE);
-"""
+
 TRIGGER = "CREATE TRIGGER local_touch AFTER INSERT ON local_draft BEGIN UPDATE local_draft SET id = id; END;"
 
-
-def replace_local_parent(fleet: Fleet, is_control: bool) -> None:
-    fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY);")
-    fleet.publish_migration(LOCAL_TABLES + ("" if is_control else TRIGGER))
-    fleet.add_devices("a")
-    fleet.execute_sql("a", "INSERT INTO local_draft VALUES (1); INSERT INTO local_line VALUES (1)")
-    fleet.publish_migration("PRAGMA foreign_keys = ON; REPLACE INTO local_draft VALUES (1);")
-    fleet.sync_all()
-    fleet.check_all_devices("SELECT * FROM local_line", [])
-
-
-run_scenario(replace_local_parent)
+run_scenario(partial(replace_local_parent, trigger_sql=TRIGGER))

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites inserts to return their keys, and presents those keys as a result set. */
 final class GeneratedKeys {
+  /** The last {@code keyColumnCount} result columns of {@code statement} are the key. */
+  record KeyedInsert(CheckedSql statement, int keyColumnCount) {}
+
   private GeneratedKeys() {}
 
   /**
@@ -31,6 +34,17 @@ final class GeneratedKeys {
    * @param columnNames empty for the primary key
    */
   static Optional<KeyReturningStatement> prepareInsert(
+      SynclineConnection connection, CheckedSql statement, String[] columnNames)
+      throws SQLException {
+    SqlCall<Optional<KeyedInsert>> rewriter =
+        () -> rewriteInsert(connection, statement, columnNames);
+    Optional<KeyedInsert> insert = rewriter.call();
+    return insert.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new KeyReturningStatement(connection, insert.get(), rewriter));
+  }
+
+  private static Optional<KeyedInsert> rewriteInsert(
       SynclineConnection connection, CheckedSql statement, String[] columnNames)
       throws SQLException {
     SqlStatement parsed = SqlStatement.parse(statement.text());
@@ -54,9 +68,7 @@ final class GeneratedKeys {
                 .substring(0, parsed.getTokens().get(parsed.getTokens().size() - 1).getEnd())
             + (parsed.containsSequence("RETURNING") ? "\n, " : "\nRETURNING ")
             + columns;
-    return Optional.of(
-        new KeyReturningStatement(
-            connection, new CheckedSql(sql, statement.access()), names.size()));
+    return Optional.of(new KeyedInsert(new CheckedSql(sql, statement.access()), names.size()));
   }
 
   /** Returns the names of the target table's columns at the 1-based {@code columnIndexes}. */

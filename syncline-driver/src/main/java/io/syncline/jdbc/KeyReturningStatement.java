@@ -1,11 +1,13 @@
 package io.syncline.jdbc;
 
+import io.syncline.jdbc.GeneratedKeys.KeyedInsert;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.sqlite.core.DB;
 
 /**
@@ -14,14 +16,19 @@ import org.sqlite.core.DB;
  */
 final class KeyReturningStatement extends SynclinePreparedStatement {
   private final List<Object[]> batchParameters = new ArrayList<>();
-  private final List<String> keyColumnNames;
+  private final SqlCall<Optional<KeyedInsert>> rewriter;
   private final List<Object[]> keyRows = new ArrayList<>();
 
-  /** The last {@code keyColumnCount} result columns of {@code statement} are the key. */
-  KeyReturningStatement(SynclineConnection connection, CheckedSql statement, int keyColumnCount)
+  private List<String> keyColumnNames;
+
+  /** {@code rewriter} computes {@code insert} again for the current schema. */
+  KeyReturningStatement(
+      SynclineConnection connection, KeyedInsert insert, SqlCall<Optional<KeyedInsert>> rewriter)
       throws SQLException {
-    super(connection, statement, KeySource.NONE);
-    keyColumnNames = List.of(rs.colsMeta).subList(columnCount - keyColumnCount, columnCount);
+    super(connection, insert.statement(), KeySource.NONE);
+    this.rewriter = rewriter;
+    keyColumnNames =
+        List.of(rs.colsMeta).subList(columnCount - insert.keyColumnCount(), columnCount);
   }
 
   @Override
@@ -33,7 +40,7 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
   @Override
   public ResultSet executeQuery() throws SQLException {
     keyRows.clear();
-    ResultSet rows = super.executeQuery();
+    ResultSet rows = callWithCurrentKey(super::executeQuery);
     hideKeyColumns();
     return rows;
   }
@@ -122,9 +129,32 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
     return GeneratedKeys.createResultSet(keyColumnNames, keyRows);
   }
 
+  /** Repeats {@code call} if it did not compile because a migration has changed the key's names. */
+  private <T> T callWithCurrentKey(SqlCall<T> call) throws SQLException {
+    try {
+      return call.call();
+    } catch (SQLException e) {
+      if (e.getErrorCode() != SQLITE_ERROR
+          || !String.valueOf(e.getMessage()).contains("(no such column: ")) {
+        throw e;
+      }
+      KeyedInsert insert =
+          rewriter
+              .call()
+              .filter(current -> !current.statement().text().equals(sql))
+              .orElseThrow(() -> e);
+      sql = insert.statement().text();
+      getDatabase().prepare(this);
+      List<String> names = List.of(pointer.<String[], SQLException>safeRun(DB::column_names));
+      columnCount = names.size();
+      keyColumnNames = names.subList(columnCount - insert.keyColumnCount(), columnCount);
+      return call.call();
+    }
+  }
+
   private int insertRows() throws SQLException {
     rs.colsMeta = null; // sqlite-jdbc then reads all column names again.
-    List<Object[]> rows = queryRows();
+    List<Object[]> rows = callWithCurrentKey(this::queryRows);
     for (Object[] row : rows) {
       keyRows.add(Arrays.copyOfRange(row, row.length - keyColumnNames.size(), row.length));
     }

@@ -1,6 +1,7 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlScript;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlSyntaxException;
@@ -180,6 +181,11 @@ final class StatementGuard {
             && !connection
                 .queryTexts(UserTriggers.SELECT_UNIQUE_GUARD_SQL, statement.getTableName())
                 .isEmpty();
+    if (needsLatchGuard && describeTrigger(statement).hasTriggerEvent("DELETE")) {
+      Table table = connection.readCatalog().findLiveTable(statement.getTableName()).orElse(null);
+      guardedSql =
+          table == null ? guardedSql : UserTriggers.addReplaceGuard(guardedSql, table.getId());
+    }
     return needsLatchGuard ? UserTriggers.addLatchGuard(guardedSql) : guardedSql;
   }
 

@@ -131,7 +131,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
       rs.close();
       StatementCache.Program program = new StatementCache.Program(pointer, paramCount);
       pointer = new JDBC4PreparedStatement(connection, TRIVIAL_SQL).pointer;
-      connection.getStatementCache().returnProgram(checkedSql.text(), program);
+      connection.getStatementCache().returnProgram(sql, program);
     }
     super.internalClose();
   }

@@ -248,11 +248,15 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   /** Runs a statement with rows to its end, and returns how many rows it wrote. */
   private long skipRows(CheckedSql statement) throws SQLException {
+    long maxRows = rs.maxRows;
+    rs.maxRows = 0;
     long rowCount = 0;
     try (ResultSet rows = super.getResultSet()) {
       while (rows.next()) {
         rowCount++;
       }
+    } finally {
+      rs.maxRows = maxRows;
     }
     return statement.access() == Access.WRITE ? rowCount : 0;
   }

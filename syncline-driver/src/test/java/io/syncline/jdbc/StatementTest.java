@@ -47,6 +47,50 @@ class StatementTest extends FleetTestBase {
   }
 
   @Test
+  void countsWrittenRowsBeyondMaxRows() throws SQLException {
+    statement.setMaxRows(1);
+    assertThat(statement.executeUpdate(INSERT + ", ('fan'), ('valve') RETURNING id")).isEqualTo(3);
+    assertThat(statement.executeUpdate("DELETE FROM work_order WHERE title <> 'fan' RETURNING id"))
+        .isEqualTo(2);
+    assertThat(statement.getMaxRows()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsPreparedInsertAcrossKeyRenames() throws SQLException {
+    fleet.publishMigration("CREATE TABLE tool(code0 TEXT PRIMARY KEY)");
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO tool VALUES (?)")) {
+      for (int index = 1; index <= 3; index++) {
+        fleet.publishMigration("ALTER TABLE tool RENAME code" + (index - 1) + " TO code" + index);
+        connection.setAutoCommit(index != 2);
+        insert.setString(1, "t" + index);
+        if (index == 3) {
+          insert.addBatch();
+          assertThat(insert.executeBatch()).containsExactly(1);
+        } else {
+          assertThat(insert.executeUpdate()).isEqualTo(1);
+        }
+        ResultSet keys = insert.getGeneratedKeys();
+        assertThat(keys.next()).isTrue();
+        assertThat(keys.getString("code" + index)).isEqualTo("t" + index);
+        connection.setAutoCommit(true);
+      }
+    }
+    assertThat(queryColumn(connection, "SELECT * FROM tool")).containsExactly("t1", "t2", "t3");
+  }
+
+  @Test
+  void firesTemporaryDeleteTriggerInReplaceOnlyWithRecursion() throws SQLException {
+    statement.execute(
+        "CREATE TEMP TABLE log(title); CREATE TEMP TRIGGER audit AFTER DELETE ON work_order BEGIN INSERT INTO log VALUES (old.title); END;"
+            + INSERT);
+    String replaceSql = "REPLACE INTO work_order(title) VALUES ('pump')";
+    statement.execute(replaceSql);
+    assertThat(queryColumn(connection, "SELECT * FROM log")).isEmpty();
+    statement.execute("PRAGMA recursive_triggers = ON;" + replaceSql + "; DELETE FROM work_order");
+    assertThat(queryColumn(connection, "SELECT * FROM log")).containsExactly("pump", "pump");
+  }
+
+  @Test
   void countsOnlyRowsOfStatementItself() throws SQLException {
     assertThat(statement.executeUpdate(INSERT + ", ('fan')")).isEqualTo(2);
     assertThat(statement.executeUpdate("UPDATE work_order SET hours = 1; DELETE FROM part"))

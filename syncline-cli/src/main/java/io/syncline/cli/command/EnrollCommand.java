@@ -77,7 +77,7 @@ final class EnrollCommand extends SiteCommand {
             ? List.of(new EnrollmentRow(Objects.requireNonNull(name), role, depots))
             : new EnrollmentCsv(role, depots).readRows(csvFile);
     prepareOutput(site, rows);
-    enrollSites(site, rows);
+    rows = enrollSites(site, rows);
     List<Report> reports = rows.stream().map(this::describeEnrollment).toList();
     List<String> lines = rows.stream().map(this::formatJoinCommand).toList();
     reportOption.printOutcome(
@@ -113,7 +113,9 @@ final class EnrollCommand extends SiteCommand {
     }
   }
 
-  private void enrollSites(Site site, List<EnrollmentRow> rows) throws IOException {
+  /** Returns {@code rows} without those that were revoked after an interrupted enrollment. */
+  private List<EnrollmentRow> enrollSites(Site site, List<EnrollmentRow> rows) throws IOException {
+    List<Integer> enrolledIndexes = new ArrayList<>();
     List<EnrollmentRequest> requests =
         rows.stream().map(row -> new EnrollmentRequest(row.name(), row.role())).toList();
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
@@ -121,11 +123,15 @@ final class EnrollCommand extends SiteCommand {
       // Each write waits for an fsync.
       headquarters.enrollSitesDurably(
           requests,
-          files ->
-              IntStream.range(0, rows.size())
-                  .parallel()
-                  .forEach(index -> writeCredentials(files.get(index), rows.get(index))));
+          files -> {
+            IntStream.range(0, rows.size())
+                .filter(index -> site.getControlStore().isEnrolled(files.get(index)))
+                .forEach(enrolledIndexes::add);
+            enrolledIndexes.parallelStream()
+                .forEach(index -> writeCredentials(files.get(index), rows.get(index)));
+          });
     }
+    return enrolledIndexes.stream().map(rows::get).toList();
   }
 
   private void writeCredentials(CredentialsFile file, EnrollmentRow row) {

@@ -50,7 +50,8 @@ record ScriptStatement(String sql, int line, StatementKind kind) {
   }
 
   boolean isPragmaOrVacuum() {
-    return kind == StatementKind.PRAGMA
+    // Every commit resets defer_foreign_keys, so it belongs to the transaction.
+    return (kind == StatementKind.PRAGMA && !sql.matches("(?is)pragma\\s+defer_foreign_keys\\b.*"))
         || (kind == StatementKind.MAINTENANCE && sql.matches("(?is)vacuum\\b.*"));
   }
 

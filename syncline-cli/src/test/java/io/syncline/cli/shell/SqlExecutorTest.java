@@ -44,6 +44,16 @@ class SqlExecutorTest {
   }
 
   @Test
+  void defersForeignKeysInScriptTransaction() throws SQLException {
+    SqlExecutor executor = createExecutor(RowFormat.CSV);
+    executor.executeAtomically(
+        "PRAGMA foreign_keys = ON; CREATE TABLE t(id PRIMARY KEY, parent REFERENCES t)");
+    executor.executeAtomically(
+        "PRAGMA defer_foreign_keys = ON; INSERT INTO t VALUES (1, 2); INSERT INTO t VALUES (2, 1); SELECT count(*) AS n FROM t");
+    assertThat(output.toString().lines()).containsExactly("n", "2");
+  }
+
+  @Test
   void printsExactJsonValues() {
     createExecutor(RowFormat.JSON).executeScript(VALUE_QUERY);
     assertThat(output.toString())

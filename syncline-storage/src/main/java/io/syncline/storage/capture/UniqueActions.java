@@ -57,13 +57,13 @@ final class UniqueActions {
     listTable = table.getObjectName("duplicate");
   }
 
-  /** Returns the condition that REPLACE is not deleting from {@code table}. */
-  static String createNotReplacingTest(CapturedTable table) {
-    return "last_insert_rowid() <> " + getReplaceMarker(table);
+  /** Returns the condition that REPLACE is not deleting from the table {@code tableId}. */
+  static String createNotReplacingTest(int tableId) {
+    return "last_insert_rowid() <> " + getReplaceMarker(tableId);
   }
 
-  private static long getReplaceMarker(CapturedTable table) {
-    return RAISE_MARKER - 1 - table.getId();
+  private static long getReplaceMarker(int tableId) {
+    return RAISE_MARKER - 1 - tableId;
   }
 
   List<String> createTables() {
@@ -153,7 +153,7 @@ final class UniqueActions {
       String isReplaced =
           Text.format(
               "NOT %s AND EXISTS(SELECT 1 FROM %s AS t WHERE %s)",
-              createNotReplacingTest(table),
+              createNotReplacingTest(table.getId()),
               listTable,
               table.matchKey("OLD", column -> "t." + getListColumnName(column)));
       triggers.add(table.createTrigger("skip_replaced", "AFTER DELETE", isReplaced, skip));
@@ -177,9 +177,9 @@ final class UniqueActions {
     String setMarker =
         Text.format(
             "INSERT INTO %1$s VALUES(1); INSERT INTO %1$s VALUES(%2$d * (SELECT max(id) = 2 FROM %1$s)); DELETE FROM %1$s",
-            MARKER_TABLE, getReplaceMarker(table));
+            MARKER_TABLE, getReplaceMarker(table.getId()));
     String delete = "DELETE FROM " + table.getQuotedName() + " WHERE " + matchListedRow();
-    return hasUserTriggers ? List.of(setMarker, delete) : List.of(delete);
+    return List.of(setMarker, delete);
   }
 
   /**

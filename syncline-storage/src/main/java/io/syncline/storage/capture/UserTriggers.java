@@ -24,7 +24,7 @@ public final class UserTriggers {
     }
     guardedSql = addCondition(guardedSql, "INSERT", UniqueActions.IS_NOT_RAISING);
     guardedSql = addCondition(guardedSql, "UPDATE", UniqueActions.IS_NOT_RAISING);
-    return addCondition(guardedSql, "DELETE", UniqueActions.createNotReplacingTest(table));
+    return addCondition(guardedSql, "DELETE", UniqueActions.createNotReplacingTest(table.getId()));
   }
 
   /** Hides the marker row of {@link AssignedKeys} from a BEFORE INSERT trigger. Idempotent. */
@@ -38,6 +38,11 @@ public final class UserTriggers {
    */
   public static String addLatchGuard(String sql) {
     return addCondition(sql, RollbackLatch.IS_NOT_SET);
+  }
+
+  /** Hides the rows that REPLACE deletes from a TEMP DELETE trigger. Idempotent. */
+  public static String addReplaceGuard(String sql, int tableId) {
+    return addCondition(sql, UniqueActions.createNotReplacingTest(tableId));
   }
 
   private static String addCondition(String sql, String event, String condition) {

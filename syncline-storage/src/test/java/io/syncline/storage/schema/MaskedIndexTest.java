@@ -68,6 +68,24 @@ class MaskedIndexTest {
   @EnumSource(
       value = WriterMode.class,
       names = {"SQL", "PAGE"})
+  void replacesDefaultThatGeneratedColumnRejects(WriterMode mode) {
+    fleet.replicas.forEach(replica -> replica.setWriterMode(mode));
+    fleet.migrate(
+        "CREATE TABLE job(id INTEGER PRIMARY KEY, legacy TEXT, doc TEXT DEFAULT '', city AS (doc ->> 'city'))");
+    fleet.laptop.getDatabase().executeScript("INSERT INTO job VALUES (1, 'draft', NULL)");
+    fleet.migrate("UPDATE job SET doc = legacy");
+    for (Replica replica : fleet.replicas) {
+      assertThat(TestSite.queryRows(replica.getDatabase(), "SELECT legacy || doc FROM job"))
+          .containsExactly("'draft{}'");
+      assertThat(replica.getDatabase().queryLong("SELECT dropped_value_count FROM syncline_status"))
+          .isPositive();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = WriterMode.class,
+      names = {"SQL", "PAGE"})
   void masksIndexWhileTransformedValueFails(WriterMode mode) {
     fleet.replicas.forEach(replica -> replica.setWriterMode(mode));
     fleet.migrate(

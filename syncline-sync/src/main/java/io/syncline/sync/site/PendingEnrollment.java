@@ -43,7 +43,7 @@ final class PendingEnrollment implements Closeable {
     lock = channel;
   }
 
-  /** Returns the stored credentials, if their enrollment has committed and none is revoked. */
+  /** Returns the stored credentials, if their enrollment has committed and not all are revoked. */
   Optional<List<CredentialsFile>> findCredentials() throws IOException {
     if (!Files.exists(file)) {
       return Optional.empty();
@@ -54,7 +54,7 @@ final class PendingEnrollment implements Closeable {
       credentials.add(CredentialsFile.fromProto(StoredCredentials.parseDelimitedFrom(input)));
     }
     return Optional.of(credentials)
-        .filter(all -> all.stream().allMatch(site.getControlStore()::isEnrolled));
+        .filter(all -> all.stream().anyMatch(site.getControlStore()::isEnrolled));
   }
 
   void storeCredentials(List<CredentialsFile> credentials) {

@@ -10,6 +10,8 @@ import io.syncline.core.schema.Derivation;
 import io.syncline.core.schema.KeyFormat;
 import io.syncline.core.schema.Table;
 import io.syncline.core.schema.UniqueConstraint;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.value.Value;
 import io.syncline.storage.schema.definition.Diagnostics;
 import io.syncline.storage.schema.definition.TableInfo;
@@ -186,10 +188,22 @@ final class CatalogTableBuilder {
     addLiveColumn(
         column,
         isNotNull,
-        isNotNull && defaultValue.equals(Value.NULL)
+        (defaultValue.equals(Value.NULL)
+                ? isNotNull
+                : lineage.isGuarded(value)
+                    && isGeneratedInput(column)
+                    && !evaluator.isValidJson(defaultValue))
             ? createPlaceholder(column.getAffinity(), lineage.isGuarded(value))
             : defaultValue,
         isDefault ? null : createDerivation(value, replacedIds));
+  }
+
+  /** Unlike an index, a generated column cannot be masked while it rejects a value. */
+  private boolean isGeneratedInput(ColumnInfo column) {
+    TableDefinition definition = lineage.getDefinition();
+    return definition.getConstraints(Constraint.Kind.GENERATED).stream()
+        .flatMap(generated -> definition.findInputColumns(generated.operand()).stream())
+        .anyMatch(name -> isSameName(name, column.name()));
   }
 
   /** Returns whether a late row can have NULL without any expression failing. */
@@ -200,7 +214,7 @@ final class CatalogTableBuilder {
   }
 
   /**
-   * Returns what a NOT NULL column without a default shows if its expression fails. If {@code
+   * Returns what a column without a usable default shows if its expression fails. If {@code
    * isGuarded}, it is valid JSON.
    */
   private static Value createPlaceholder(Affinity affinity, boolean isGuarded) {

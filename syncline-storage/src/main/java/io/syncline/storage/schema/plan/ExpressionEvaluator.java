@@ -74,6 +74,10 @@ final class ExpressionEvaluator implements AutoCloseable {
         : replaceCurrentTime(expression).map(Tokenizer::tokenize);
   }
 
+  boolean isValidJson(Value value) {
+    return database.queryLong("SELECT json_valid(?)", value) != 0;
+  }
+
   @Override
   public void close() {
     database.close();

@@ -1,0 +1,10 @@
+# A generated column rejected a failed transform's default
+
+- **Found by** a review of the guards for generated columns.
+- **Symptom.** A laptop with a late value that is not JSON could not migrate.
+- **Cause.** The failed transform gave the column's default, which was not JSON either.
+- **Fix.** The planner chooses `{}` then. Open: a migration that 0.2.0 published has no guard, and changing its result would make
+  releases diverge. That laptop reports the cause, and migrates once its row is corrected.
+- **Cost.** None.
+- **Tests.** `MaskedIndexTest`, `repro/schema/transform_default_breaks_generated_column.py`. The open part:
+  `repro/schema/old_transform_breaks_generated_column.py`.
