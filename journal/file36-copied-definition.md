@@ -7,8 +7,10 @@
 **Cause.** A replica stores the constraint as a plain index and triggers, and its table's text had no trace of it.
 
 **Fix.** A comment now stands for each removed constraint. Adoption refuses a table with more such comments than UNIQUE
-constraints.  Still open: tables that an earlier release defined have no comment, and neither has the plain index that stands for
-a CREATE UNIQUE INDEX.
+constraints.  The plain index that stands for a UNIQUE one has the comment too, and adoption refuses it.
+
+**Given up** for definitions that an earlier release published. Their text equals that of a table or index which never was UNIQUE,
+and `init` has no other input.
 
 **Cost.** None measured.
 

@@ -25,13 +25,16 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Writes a site's edits as a SQL script that repeats them on another site, as one transaction of
@@ -40,6 +43,9 @@ import java.util.stream.Collectors;
 public final class EditExporter {
   /** The start of every script. */
   public static final String FIRST_LINE = "-- Syncline export";
+
+  /** At three bytes per character, it stays below the limit of 1,000,000 bytes on a statement. */
+  private static final int MAX_CONDITION_LENGTH = 300_000;
 
   private final Replica replica;
   private final PrintWriter output;
@@ -137,7 +143,11 @@ public final class EditExporter {
     List<TableEdit> edits = new ArrayList<>();
     for (Section section : chunk.decodeSections()) {
       Table table = catalog.getTable(section.getTableId());
-      Set<Integer> uniqueColumnIds = findUniqueColumnIds(table);
+      List<Set<Integer>> constraints = listUniqueColumnIds(table);
+      Set<Integer> uniqueColumnIds =
+          constraints.stream().flatMap(Set::stream).collect(Collectors.toCollection(TreeSet::new));
+      uniqueColumnIds.forEach(
+          id -> writeValueRelease(table, table.getColumn(id), constraints, section));
       section.forEachRow(
           row -> {
             // Another row can have taken a freed UNIQUE value before this row's last write.
@@ -167,16 +177,94 @@ public final class EditExporter {
     edits.forEach(this::writeEdit);
   }
 
-  private Set<Integer> findUniqueColumnIds(Table table) {
+  /** Returns the columns of each UNIQUE constraint. */
+  private List<Set<Integer>> listUniqueColumnIds(Table table) {
     return table.getUniqueConstraints().stream()
         .flatMap(
             constraint ->
                 SchemaObject.find(replica.getDatabase(), "index", constraint.indexName()).stream())
-        .flatMap(
+        .map(
             index ->
-                table.getLiveColumns().stream().filter(column -> index.containsName(column.name())))
-        .map(Column::id)
-        .collect(Collectors.toSet());
+                table.getLiveColumns().stream()
+                    .filter(column -> index.containsName(column.name()))
+                    .map(Column::id)
+                    .collect(Collectors.toSet()))
+        .toList();
+  }
+
+  /**
+   * A section lacks intermediate values, so a row can take a UNIQUE value before the edit of the
+   * row that has it. That row gets a temporary value, which its edit overwrites.
+   */
+  private void writeValueRelease(
+      Table table, Column column, List<Set<Integer>> constraints, Section section) {
+    if (table.getKeyColumns().contains(column)) {
+      return;
+    }
+    Set<Integer> relatedIds =
+        constraints.stream()
+            .filter(ids -> ids.contains(column.id()))
+            .flatMap(Set::stream)
+            .collect(Collectors.toSet());
+    Set<String> values = new LinkedHashSet<>();
+    List<RowState> writingRows = new ArrayList<>();
+    List<RowState> releasingRows = new ArrayList<>();
+    section.forEachRow(
+        row -> {
+          Cell cell = row.findCell(column.id());
+          if (cell != null) {
+            values.add(literals.formatValue(cell.requireValue()));
+          }
+          if (relatedIds.stream().anyMatch(id -> row.findCell(id) != null)) {
+            writingRows.add(row);
+          }
+          if (row.deleteTime() != null || cell != null) {
+            releasingRows.add(row);
+          }
+        });
+    if (writingRows.isEmpty()
+        || releasingRows.isEmpty()
+        || Stream.concat(writingRows.stream(), releasingRows.stream())
+                .map(RowState::key)
+                .distinct()
+                .count()
+            == 1) {
+      return;
+    }
+    String condition =
+        Text.format(
+            "(%s) IN (VALUES %s)",
+            joinColumns(
+                table.getKeyColumns(),
+                key -> quoteName(key) + " COLLATE " + key.keyCollation(),
+                ", "),
+            releasingRows.stream()
+                .map(
+                    row ->
+                        mapKeyValues(table, row.key()).values().stream()
+                            .map(literals::formatValue)
+                            .collect(Collectors.joining(", ", "(", ")")))
+                .collect(Collectors.joining(", ")));
+    if (writingRows.stream().allMatch(row -> row.findCell(column.id()) != null)) {
+      condition +=
+          Text.format(
+              " AND %s COLLATE NOCASE IN (%s)", quoteName(column), String.join(", ", values));
+    }
+    if (condition.length() <= MAX_CONDITION_LENGTH) {
+      writeComment("Temporary values, which the later statements for these rows overwrite:");
+      writeStatement(
+          Text.format(
+              "UPDATE OR IGNORE %s SET %s = %s WHERE %s;",
+              quoteName(table),
+              quoteName(column),
+              column.isNotNull()
+                  ? Text.format(
+                      "iif(typeof(%s) = 'blob', randomblob(16), abs(random() / 1024))",
+                      quoteName(column))
+                  : "NULL",
+              condition),
+          table.isDropped());
+    }
   }
 
   private void writeEdit(TableEdit edit) {

@@ -1,6 +1,7 @@
 package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -71,6 +72,53 @@ class EditExporterTest {
     fleet.executeSql(target, "PRAGMA foreign_keys = ON;" + exportEdits(false));
 
     assertThat(target.computeDigest().hash()).isEqualTo(source.computeDigest().hash());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "slot TEXT UNIQUE",
+        "slot INTEGER NOT NULL UNIQUE CHECK (slot >= 0)",
+        "slot TEXT NOT NULL, rack DEFAULT 1, UNIQUE(rack, slot)"
+      })
+  void reproducesSealedPermutationsOfUniqueValues(String columnSql) {
+    fleet.publishMigration("CREATE TABLE meter(id TEXT PRIMARY KEY, note, " + columnSql + ")");
+    List.of(source, target).forEach(fleet::applyMigrations);
+    Random random = new Random(1);
+    List<String> templates =
+        List.of(
+            "UPDATE OR IGNORE meter SET slot = ?2 WHERE id = ?1;",
+            "UPDATE OR IGNORE meter SET slot = ?2 WHERE slot = ?1;",
+            "INSERT OR IGNORE INTO meter(id, slot) VALUES (?1, ?2);",
+            "REPLACE INTO meter(id, slot) VALUES (?1, ?2);",
+            "UPDATE meter SET note = ?2 WHERE id = ?1;",
+            "DELETE FROM meter WHERE id = ?1 AND slot < ?2;");
+    for (int sequence = 1; sequence <= 40; sequence++) {
+      StringBuilder sql = new StringBuilder("BEGIN;");
+      for (int index = 0; index < 25; index++) {
+        sql.append(
+            templates
+                .get(random.nextInt(templates.size()))
+                .replace("?1", Integer.toString(random.nextInt(5)))
+                .replace("?2", Integer.toString(random.nextInt(7))));
+      }
+      fleet.commitBatch(source, sql + "COMMIT");
+
+      fleet.executeSql(target, exportEdits(false));
+
+      assertThat(target.computeDigest().hash()).isEqualTo(source.computeDigest().hash());
+      source.getSealedBatches().recordReceipt(sequence, sequence, 7, sequence);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("file48")
+  void reproducesSealedPermutationsWithoutValidTemporaryValue() {
+    assertThatCode(
+            () ->
+                reproducesSealedPermutationsOfUniqueValues(
+                    "slot INTEGER NOT NULL UNIQUE CHECK (slot < 7)"))
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -22,6 +22,7 @@ import io.syncline.sync.site.Site;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -91,11 +92,12 @@ final class SyncCommand extends SiteCommand {
 
   private int watchUntilStopped(Site site) throws InterruptedException {
     Logging.addRotatingFiles(directory, "sync");
+    WatchListener listener = new WatchListener(site);
     try (ShutdownSignal shutdown = new ShutdownSignal();
         NodeRuntime runtime = new NodeRuntime(getContext());
-        DeviceNode device = runtime.createDevice(site, new WatchListener())) {
+        DeviceNode device = runtime.createDevice(site, listener)) {
       device.watchDepots(depots);
-      shutdown.awaitRequest();
+      shutdown.awaitRequest(listener.revocation);
     }
     return ExitCode.DONE;
   }
@@ -159,7 +161,13 @@ final class SyncCommand extends SiteCommand {
   /** Prints each round, and logs a failure unless it repeats the previous one. */
   private final class WatchListener implements SyncListener {
     private final Logger logger = LoggerFactory.getLogger(SyncCommand.class);
+    private final CompletableFuture<RuntimeException> revocation = new CompletableFuture<>();
+    private final Site site;
     private String lastFailure = "";
+
+    WatchListener(Site site) {
+      this.site = site;
+    }
 
     @Override
     public void onMerge(MergeResult result, VersionVector appliedVector) {
@@ -174,6 +182,10 @@ final class SyncCommand extends SiteCommand {
 
     @Override
     public void onFailure(RuntimeException failure) {
+      if (site.getControlStore().getView().isSelfRevoked()) {
+        revocation.complete(failure);
+        return;
+      }
       String message = String.valueOf(failure.getMessage());
       if (!message.equals(lastFailure)) {
         logger.warn("sync failed and is retried: {}", message);

@@ -202,6 +202,8 @@ class HeadquartersRollbackTest extends SimulatedFleetTestBase {
     sites.forEach(SimulatedSite::start);
     sites.forEach(site -> fleet.awaitResult(site.getStartup()));
     fleet.getScheduler().runFor(60_000);
+    assertThat(sites)
+        .allMatch(site -> site.findDepot().orElseThrow().getStats().isReady(), "serves");
   }
 
   /**

@@ -105,6 +105,8 @@ public final class LogReader {
   }
 
   boolean isReadable(long streamId, long offset) {
+    database.executeScript("PRAGMA shrink_memory"); // A cached page can predate the damage.
+
     try {
       return readRange(new Interval(streamId, offset, offset + 1), 0).isPresent();
     } catch (CorruptRangeException e) {

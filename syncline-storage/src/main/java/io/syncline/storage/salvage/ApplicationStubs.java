@@ -1,7 +1,9 @@
 package io.syncline.storage.salvage;
 
+import io.syncline.core.sql.SqlText;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.StorageException;
 import java.sql.SQLException;
 import java.util.HashSet;
@@ -14,37 +16,80 @@ import org.sqlite.Function;
 /** Creates tables whose definitions name a collation or function that only the application has. */
 final class ApplicationStubs {
   private static final Pattern MISSING_NAME =
-      Pattern.compile("no such (collation sequence|function): (.+)\\)$");
+      Pattern.compile("(?:no such|unknown) (collation sequence|function): (.+?)(?:\\(\\))?\\)$");
 
   private ApplicationStubs() {}
 
   /** Stubs exist only during CREATE TABLE, so a later statement that would evaluate one fails. */
   static void createObject(Database database, SchemaObject object) {
+    if (object.isTable()) {
+      runWithStubs(database, () -> database.executeScript(object.sql()), Set.of());
+    } else {
+      database.execute(object.sql());
+    }
+  }
+
+  /** Lets a read-only {@code database} scan a WITHOUT ROWID table in stored order. */
+  static void registerCollations(Database database, String tableName) {
     try {
-      createWithStubs(database, object, new HashSet<>());
+      for (String name :
+          database.queryList(
+              "SELECT coll FROM pragma_index_xinfo(?) WHERE lower(coll) NOT IN ('binary', 'nocase', 'rtrim')",
+              row -> row.getString(0),
+              tableName)) {
+        Collation.create(database.getConnection(), name, new CollationStub(false));
+      }
+    } catch (SQLException e) {
+      throw new StorageException(database.getFile(), e);
+    }
+    SchemaTable.reloadSchema(database); // SQLite disables an index whose collation was missing.
+  }
+
+  /** Returns whether {@code failure} names a missing collation or function. */
+  static boolean isMissingName(StorageException failure) {
+    return MISSING_NAME.matcher(String.valueOf(failure.getMessage())).find();
+  }
+
+  /**
+   * Runs {@code action} with functions that fail, and collations that sort each new index entry
+   * last.
+   *
+   * @param descendingCollations the case-folded names of the collations of DESC columns
+   */
+  static void runWithStubs(Database database, Runnable action, Set<String> descendingCollations) {
+    try {
+      retryWithStubs(database, action, descendingCollations, new HashSet<>());
     } catch (SQLException e) {
       throw new StorageException(database.getFile(), e);
     }
   }
 
-  private static void createWithStubs(
-      Database database, SchemaObject object, Set<String> handledErrors) throws SQLException {
+  private static void retryWithStubs(
+      Database database,
+      Runnable action,
+      Set<String> descendingCollations,
+      Set<String> handledErrors)
+      throws SQLException {
     try {
-      database.execute(object.sql());
+      action.run();
     } catch (StorageException e) {
       Matcher missing = MISSING_NAME.matcher(String.valueOf(e.getMessage()));
-      if (!object.isTable() || !missing.find() || !handledErrors.add(missing.group())) {
+      if (!missing.find() || !handledErrors.add(missing.group())) {
         throw e;
       }
       boolean isFunction = missing.group(1).equals("function");
       String name = missing.group(2);
       if (isFunction) {
-        Function.create(database.getConnection(), name, new FunctionStub());
+        Function.create(
+            database.getConnection(), name, new FunctionStub(), Function.FLAG_DETERMINISTIC);
       } else {
-        Collation.create(database.getConnection(), name, new CollationStub());
+        Collation.create(
+            database.getConnection(),
+            name,
+            new CollationStub(descendingCollations.contains(SqlText.foldCase(name))));
       }
       try {
-        createWithStubs(database, object, handledErrors);
+        retryWithStubs(database, action, descendingCollations, handledErrors);
       } finally {
         if (isFunction) {
           Function.destroy(database.getConnection(), name);
@@ -63,9 +108,15 @@ final class ApplicationStubs {
   }
 
   private static final class CollationStub extends Collation {
+    private final boolean isDescending;
+
+    CollationStub(boolean isDescending) {
+      this.isDescending = isDescending;
+    }
+
     @Override
-    protected int xCompare(String left, String right) {
-      return left.compareTo(right);
+    protected int xCompare(String storedText, String newText) {
+      return isDescending ? 1 : -1;
     }
   }
 }

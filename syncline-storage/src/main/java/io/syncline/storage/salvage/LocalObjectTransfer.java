@@ -37,7 +37,6 @@ final class LocalObjectTransfer {
         SchemaObject.readApplicationObjects(copy.getDatabase()).stream()
             .filter(this::isUnreplicated)
             .toList();
-    reportDamagedTables();
     boolean hasSameSchema =
         copy.replica().getSchema().getVersion() == target.getSchema().getVersion();
     List<Table> incompleteTables =
@@ -60,9 +59,38 @@ final class LocalObjectTransfer {
             ReadableCopy.copyHeaderFields(copy.getDatabase(), database, "user_version");
           }
         });
+    objects.stream()
+        .filter(object -> object.isTable() && SchemaRows.hasTree(object))
+        .forEach(table -> copyStoredRecords(table, objects));
+    reportDamagedTables();
     for (Table table : incompleteTables) {
       report.addLoss("the effects of local triggers for the latest changes of " + table.getName());
       target.getSchema().rebuildSearchIndexes(table.getName()).forEach(report::addLoss);
+    }
+  }
+
+  /** Takes a table from the original file if the copy lacks its rows or an index. */
+  private void copyStoredRecords(SchemaObject table, List<SchemaObject> objects) {
+    String name = table.name();
+    if (!copy.isAnyDamaged(name, ReadableCopy.SCHEMA_TABLE)) {
+      return;
+    }
+    // Triggers and migrations have run only in the copy.
+    boolean canHaveChanged =
+        objects.stream()
+                .anyMatch(
+                    object ->
+                        object.isTrigger() && !object.belongsTo(name) && object.containsName(name))
+            || target.getSchema().getMigrations().stream()
+                .skip(copy.sourceVersion())
+                .flatMap(migration -> migration.getStatements().stream())
+                .anyMatch(sql -> SqlText.foldCase(sql).contains(SqlText.foldCase(name)));
+    if ((copy.isAnyDamaged(name) || !canHaveChanged)
+        && StoredRecordTransfer.tryCopyTable(copy.sourceFile(), database, name, report)) {
+      copy.damagedTables().remove(name);
+      if (canHaveChanged) {
+        report.addLoss("the latest effects of local triggers and migrations on " + name);
+      }
     }
   }
 
@@ -119,7 +147,8 @@ final class LocalObjectTransfer {
     }
     if (object.isTable() && SchemaRows.hasTree(object)) {
       database.execute("DELETE FROM main." + SqlText.quoteIdentifier(object.name()));
-      if (!ReadableRows.copyRows(copy.getDatabase(), database, object.name())) {
+      if (!ReadableRows.copyRows(copy.getDatabase(), database, object.name())
+          && !copy.isAnyDamaged(object.name())) {
         report.addLoss("the unreadable rows of " + object.name());
       }
       if (object.parseSql().containsSequence("AUTOINCREMENT")) {

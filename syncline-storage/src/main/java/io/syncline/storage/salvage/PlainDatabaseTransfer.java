@@ -5,6 +5,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -21,6 +22,7 @@ public final class PlainDatabaseTransfer {
    */
   public static List<String> copyObjects(Path previousFile, Replica target) {
     SalvageReport report = new SalvageReport();
+    List<String> incompleteTables = new ArrayList<>();
     Database database = target.getDatabase();
     database.executeScript("PRAGMA ignore_check_constraints = ON");
     try (Database source = Database.openReadOnly(previousFile)) {
@@ -32,13 +34,22 @@ public final class PlainDatabaseTransfer {
                       object.getKey(),
                       () ->
                           database.runInTransaction(
-                              () -> copyObject(source, object, target, report))));
+                              () -> copyObject(source, object, target, report, incompleteTables))));
+    }
+    for (String name : incompleteTables) {
+      if (!StoredRecordTransfer.tryCopyTable(previousFile, database, name, report)) {
+        report.addLoss("the unreadable rows of " + name);
+      }
     }
     return report.getLosses();
   }
 
   private static void copyObject(
-      Database source, SchemaObject object, Replica target, SalvageReport report) {
+      Database source,
+      SchemaObject object,
+      Replica target,
+      SalvageReport report,
+      List<String> incompleteTables) {
     Database database = target.getDatabase();
     if (database.queryLong(
             "SELECT 1 FROM sqlite_schema WHERE name = ? COLLATE NOCASE", object.name())
@@ -55,14 +66,17 @@ public final class PlainDatabaseTransfer {
     } else {
       ApplicationStubs.createObject(database, object);
       if (object.isTable() && !ReadableRows.copyRows(source, database, object.name())) {
-        report.addLoss("the unreadable rows of " + object.name());
+        incompleteTables.add(object.name());
       }
       if (object.isTable() && object.parseSql().containsSequence("AUTOINCREMENT")) {
-        database.execute("DELETE FROM sqlite_sequence WHERE name = ?", object.name());
-        database.execute(
-            "INSERT INTO sqlite_sequence VALUES (?, ?)",
-            object.name(),
-            source.queryLong("SELECT seq FROM sqlite_sequence WHERE name = ?", object.name()));
+        report.tryStep(
+            "the AUTOINCREMENT counter of " + object.name(),
+            () -> {
+              long counter =
+                  source.queryLong("SELECT seq FROM sqlite_sequence WHERE name = ?", object.name());
+              database.execute("DELETE FROM sqlite_sequence WHERE name = ?", object.name());
+              database.execute("INSERT INTO sqlite_sequence VALUES (?, ?)", object.name(), counter);
+            });
       }
     }
   }

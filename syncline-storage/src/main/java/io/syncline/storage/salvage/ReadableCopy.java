@@ -24,7 +24,8 @@ import java.util.stream.Stream;
  *
  * @param damagedTables the names of the tables that can lack rows, sqlite_schema included
  */
-record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoCloseable {
+record ReadableCopy(Path sourceFile, int sourceVersion, Replica replica, Set<String> damagedTables)
+    implements AutoCloseable {
   static final String SCHEMA_TABLE = "sqlite_schema";
   static final String SEQUENCE_TABLE = "sqlite_sequence";
 
@@ -78,7 +79,7 @@ record ReadableCopy(Replica replica, Set<String> damagedTables) implements AutoC
       replica.close();
       throw new SynclineException(sourceFile + " belongs to another site");
     }
-    return new ReadableCopy(replica, damagedTables);
+    return new ReadableCopy(sourceFile, replica.getSchema().getVersion(), replica, damagedTables);
   }
 
   /** Copies the header fields that an application can set. */

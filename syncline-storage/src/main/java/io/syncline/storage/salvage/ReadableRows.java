@@ -79,7 +79,7 @@ final class ReadableRows {
     return isUtf16 && value instanceof Value.TextValue ? Value.ofText(row.getString(index)) : value;
   }
 
-  private static boolean isUnreadable(Value value) {
+  static boolean isUnreadable(Value value) {
     return value instanceof Value.BytesValue bytes
         && UnreadablePages.containsMarker(bytes.getBytes());
   }

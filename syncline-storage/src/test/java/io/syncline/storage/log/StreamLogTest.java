@@ -9,7 +9,11 @@ import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +101,37 @@ class StreamLogTest {
 
     assertThat(log.getHeadOffset(STREAM_ID)).isEqualTo(12);
     assertThat(readBatchNumbers(0, 12)).isEqualTo(IntStream.range(0, 12).boxed().toList());
+  }
+
+  @Test
+  void isolatesDamagedRecordThatItHasCached() throws IOException {
+    appendRanges(0, 3, 6);
+    Path file = directory.resolve("log.db");
+    byte[] record;
+    try (Database database = Database.open(file, clock)) {
+      record =
+          database
+              .queryFirst(
+                  "SELECT record FROM stream_range WHERE start_offset = 3", row -> row.getBytes(0))
+              .orElseThrow();
+      database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)");
+    }
+    assertThat(readBatchNumbers(0, 6)).hasSize(6);
+    byte[] content = Files.readAllBytes(file);
+    int offset =
+        new String(content, StandardCharsets.ISO_8859_1)
+            .indexOf(new String(record, StandardCharsets.ISO_8859_1));
+    content[offset + record.length / 2] ^= 1;
+    Files.write(file, content, StandardOpenOption.WRITE);
+
+    try (StreamLog reader = StreamLog.open(file, clock)) {
+      log.isolateDamage(
+          assertThrows(
+              CorruptRangeException.class,
+              () -> reader.getReader().readRange(new Interval(STREAM_ID, 3, 6), 0)));
+    }
+
+    assertThat(log.getHeadOffset(STREAM_ID)).isEqualTo(3);
   }
 
   @Test

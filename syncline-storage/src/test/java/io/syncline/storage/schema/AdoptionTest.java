@@ -97,6 +97,26 @@ class AdoptionTest {
   }
 
   @Test
+  void refusesReplicaDefinitionOfUniqueIndex() throws IOException {
+    Path source =
+        createSource(
+            "CREATE TABLE t(id TEXT PRIMARY KEY, u); CREATE UNIQUE INDEX i ON t(u) WHERE u > 0");
+    List<String> definitions;
+    try (TestSite site = adoptFile(source, 1)) {
+      definitions =
+          site.database.queryList(
+              "SELECT sql FROM sqlite_schema WHERE name IN ('t', 'i') ORDER BY name DESC",
+              row -> row.getString(0));
+    }
+    Files.delete(source);
+
+    assertThat(findObstacles(createSource(String.join(";", definitions))))
+        .singleElement()
+        .asString()
+        .contains("CREATE UNIQUE INDEX");
+  }
+
+  @Test
   void refusesRowsInTheOrderOfRedundantUnique() {
     Path source = createSource("CREATE TABLE t(a, UNIQUE(a DESC), PRIMARY KEY(a)) WITHOUT ROWID");
     assertThat(findObstacles(source)).singleElement().asString().contains("another sort order");

@@ -7,6 +7,7 @@ import io.syncline.sync.integrity.HistoryFetcher;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.Pruner;
 import io.syncline.sync.runtime.Address;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.PeriodicTask;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A depot's two roles in content comparisons: it answers other sites, and compares itself with its
@@ -37,6 +39,7 @@ final class DepotComparisons {
 
   private CompletableFuture<Boolean> advance = CompletableFuture.completedFuture(true);
   private int pollCount;
+  private boolean hasCollectionFailed;
 
   DepotComparisons(Depot depot, NodeServices services) {
     this.depot = depot;
@@ -72,6 +75,7 @@ final class DepotComparisons {
   CompletableFuture<Void> close(Supplier<CompletableFuture<Void>> depotStop) {
     if (historyPoll != null) {
       historyPoll.cancel();
+      historyPoll = null;
     }
     historyFetcher.close();
     return comparer.close(() -> CompletableFuture.allOf(server.close(), depotStop.get()));
@@ -89,11 +93,22 @@ final class DepotComparisons {
         advance =
             new Pruner(services)
                 .advanceHorizon(awaitedCompleteMillis)
-                .thenCompose(unused -> new Pruner(services).finishCollection());
+                .thenCompose(unused -> new Pruner(services).finishCollection())
+                .handle((unused, failure) -> logCollectionFailure(failure));
       }
       awaitedHeads = services.getLog().getHeads().createCopy();
       awaitedCompleteMillis = depot.getGossip().computeCompleteMillis();
     }
+  }
+
+  /** Logs {@code failure} unless the previous attempt failed too, and returns whether it is set. */
+  private boolean logCollectionFailure(@Nullable Throwable failure) {
+    if (failure != null && !hasCollectionFailed && historyPoll != null) {
+      LoggerFactory.getLogger(DepotComparisons.class)
+          .warn("cannot collect old row clocks: {}", Futures.unwrapFailure(failure).getMessage());
+    }
+    hasCollectionFailed = failure != null;
+    return hasCollectionFailed;
   }
 
   /** Returns the connected neighbors, each first in turn; empty while the depot has other work. */

@@ -109,8 +109,25 @@ final class UniqueIndexes {
   SchemaObject rewriteObject(SchemaObject object) {
     return object.isIndex() && constraintIndexNames.contains(object.name())
         ? new SchemaObject(
-            object.type(), object.name(), object.tableName(), formatIndex(object.parseSql(), false))
+            object.type(), object.name(), object.tableName(), formatPlainIndex(object))
         : object;
+  }
+
+  /** Adds the comment by which adoption recognizes a definition that was copied from a replica. */
+  private static String formatPlainIndex(SchemaObject index) {
+    String sql = formatIndex(index.parseSql(), false);
+    int offset =
+        SqlStatement.parse(sql).getTokens().stream()
+            .filter(token -> token.matches("ON"))
+            .findFirst()
+            .orElseThrow()
+            .start();
+    return sql.contains(TableRewriter.REMOVED_UNIQUE_COMMENT)
+        ? sql
+        : sql.substring(0, offset)
+            + TableRewriter.REMOVED_UNIQUE_COMMENT
+            + " "
+            + sql.substring(offset);
   }
 
   /** Returns CREATE UNIQUE INDEX for a constraint, under a name that is not in use. */

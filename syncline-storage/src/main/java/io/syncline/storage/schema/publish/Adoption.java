@@ -332,6 +332,16 @@ public final class Adoption {
 
   /** Searches the key's index, and only for columns that allow NULL. */
   private void checkCopiedDefinition(Table table) {
+    for (String name : TableInfo.readIndexNames(source, table.getName(), "c")) {
+      String indexSql = SchemaObject.find(source, "index", name).orElseThrow().sql();
+      if (indexSql.startsWith("CREATE INDEX")
+          && indexSql.contains(TableRewriter.REMOVED_UNIQUE_COMMENT)) {
+        diagnostics.setLocation("index " + name);
+        diagnostics.addObstacle(
+            "its definition was copied from a replica, which stores a UNIQUE index as a plain one",
+            "create it with CREATE UNIQUE INDEX");
+      }
+    }
     String sql = SchemaObject.find(source, "table", table.getName()).orElseThrow().sql();
     long removedCount =
         Pattern.compile(TableRewriter.REMOVED_UNIQUE_COMMENT, Pattern.LITERAL)

@@ -1,0 +1,172 @@
+package io.syncline.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.time.Clock;
+import io.syncline.storage.salvage.PlainDatabaseTransfer;
+import io.syncline.storage.salvage.ReplicaSalvage;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.sqlite.Collation;
+import org.sqlite.Function;
+
+/** The local tables of a replaced file that a plain copy of the rows cannot keep. */
+class LocalTableSalvageTest {
+  @TempDir Path directory;
+  private ReplicaFixture fleet;
+  private Replica successor;
+  private Path previousFile;
+
+  @BeforeEach
+  void createFleet() {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY)");
+    successor = fleet.createReplica();
+    previousFile = directory.resolve("previous.db");
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @Test
+  void keepsRowsOfPlainDatabaseWithDamagedSequenceTable() throws IOException {
+    try (Database database = Database.createWithRollbackJournal(previousFile)) {
+      database.executeScript(
+          "CREATE TABLE local_draft(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO local_draft VALUES (7)");
+    }
+    damageRootPage("sqlite_sequence");
+
+    assertThat(PlainDatabaseTransfer.copyObjects(previousFile, successor))
+        .containsExactly("the AUTOINCREMENT counter of local_draft");
+    successor.getDatabase().execute("INSERT INTO local_draft DEFAULT VALUES");
+    assertThat(successor.getDatabase().queryLong("SELECT sum(id) FROM local_draft"))
+        .isEqualTo(7 + 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(body TEXT UNIQUE COLLATE hashed)",
+        "(body TEXT COLLATE hashed PRIMARY KEY DESC) WITHOUT ROWID",
+        "(id INTEGER PRIMARY KEY AUTOINCREMENT, body TEXT, code AS (hash_text(body)) STORED)",
+        "(body TEXT); CREATE INDEX local_order ON local_draft(length(body) DESC, body COLLATE hashed)",
+        "(body TEXT CHECK (body != '')); CREATE INDEX local_code ON local_draft(hash_text(body)) WHERE body > '3'"
+      })
+  void keepsTableThatNeedsApplicationCode(String definition) throws IOException, SQLException {
+    String expectedContent = createCorruptFile(definition);
+
+    List<String> losses = salvagePreviousFile();
+
+    assertThat(losses).noneMatch(loss -> loss.contains("local_"));
+    try (Database database = openAsApplication(successor.getDatabase().getFile())) {
+      assertThat(readContent(database)).isEqualTo(expectedContent);
+      assertThat(database.queryList("PRAGMA integrity_check", row -> row.getString(0)))
+          .containsExactly("ok");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"local_draft", "sqlite_autoindex_local_draft_1"})
+  void reportsDamagedTableThatNeedsApplicationCode(String treeName)
+      throws IOException, SQLException {
+    createCorruptFile("(body TEXT UNIQUE COLLATE hashed)");
+    damageRootPage(treeName);
+
+    assertThat(salvagePreviousFile()).anyMatch(loss -> loss.contains("local_draft"));
+  }
+
+  @Test
+  @ExpectedFailure("file43")
+  void keepsIndexOfReplicatedTableThatNeedsApplicationCode() throws IOException, SQLException {
+    keepsTableThatNeedsApplicationCode(
+        "(body TEXT); CREATE INDEX local_code ON job(hash_text(id))");
+  }
+
+  /** Returns the result of {@link #readContent} before the damage. */
+  private String createCorruptFile(String definition) throws IOException, SQLException {
+    DatabaseFiles.copyPages(successor.getDatabase(), previousFile);
+    String content;
+    try (Database database = openAsApplication(previousFile)) {
+      database.executeScript("CREATE TABLE local_draft" + definition);
+      database.executeScript(
+          """
+          WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT 5000)
+          INSERT INTO local_draft(body) SELECT n FROM series;
+          DELETE FROM local_draft WHERE body % 10 = 0;
+          CREATE TRIGGER local_guard BEFORE INSERT ON local_draft BEGIN SELECT RAISE(ABORT, 'no'); END""");
+      content = readContent(database);
+      database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)");
+    }
+    damageRootPage("job");
+    return content;
+  }
+
+  private List<String> salvagePreviousFile() {
+    return ReplicaSalvage.copyIntoSnapshot(
+        previousFile, successor, directory, hash -> Optional.empty());
+  }
+
+  private static String readContent(Database database) {
+    boolean hasRowid = database.queryLong("SELECT wr FROM pragma_table_list('local_draft')") == 0;
+    return database
+        .queryList(
+            "SELECT sql FROM sqlite_schema WHERE name GLOB 'local_*' UNION ALL SELECT body || ':' || "
+                + (hasRowid ? "rowid" : "0")
+                + " FROM local_draft ORDER BY 1",
+            row -> row.getString(0))
+        .toString();
+  }
+
+  private static Database openAsApplication(Path file) throws SQLException {
+    Database database = Database.open(file, Clock.SYSTEM);
+    Collation.create(
+        database.getConnection(),
+        "hashed",
+        new Collation() {
+          @Override
+          protected int xCompare(String left, String right) {
+            return Integer.compare(
+                Integer.reverse(left.hashCode()), Integer.reverse(right.hashCode()));
+          }
+        });
+    Function.create(
+        database.getConnection(),
+        "hash_text",
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            result(value_text(0).hashCode());
+          }
+        },
+        Function.FLAG_DETERMINISTIC);
+    return database;
+  }
+
+  private void damageRootPage(String treeName) throws IOException {
+    long offset;
+    try (Database database = Database.openReadOnly(previousFile)) {
+      offset =
+          database.queryLong(
+              "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE name = ?",
+              treeName);
+    }
+    try (RandomAccessFile file = new RandomAccessFile(previousFile.toFile(), "rw")) {
+      file.seek(offset);
+      file.write(new byte[64]);
+    }
+  }
+}
