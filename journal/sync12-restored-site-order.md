@@ -6,6 +6,6 @@
 - **Fix.** A seal names the latest regained batch by its time, in `predecessorClock` (`ChainHead.withForkClock`), and readers
   await it. The head does not move, so a forged batch cannot block the device: `skip` or its report as `revoked_depot` ends the
   wait. Earlier releases accept the value and do not wait.
-  A replay of late batches does not wait either (sync40), so the fault remains there.
+  A replay of late batches waits too, since they store the writes that they need (sync16).
 - **Cost.** Later transactions are held while the regained one is. Of several unordered branches, only the latest is named.
 - **Tests.** `AwaitedWriteTest`, `repro/faults/k19_restored_laptop_order.py`.

@@ -3,7 +3,7 @@
 - **Found by** an independent, model-run test of collected history.
 - **Symptom.** The quarantine counted an edit that could never apply, while any other batch was held.
 - **Cause.** Without the tombstone, the row looked as if its INSERT had not arrived.
-- **Fix.** In part: an update is not listed if its row was adopted, or if no held batch precedes it. The other cases need the
-  listing to know which rows the held batches insert.
-- **Cost.** None measured.
-- **Tests.** `repro/history/deleted_row_listed_as_missing.py`, and an expected failure in `AwaitedWriteTest`.
+- **Fix.** A merged update is listed only while a held batch inserts its row.
+- **Cost.** A newly held batch that precedes such an update is decoded under the write lock. `_syncline_pending_update` has the
+  column `insert_hash`.
+- **Tests.** `AwaitedWriteTest`, `repro/history/deleted_row_listed_as_missing.py`.

@@ -11,17 +11,21 @@ import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
+import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A batch awaits the rows that it updates, and the batches that its restored author has regained.
@@ -50,9 +54,10 @@ class AwaitedWriteTest {
     fleet.close();
   }
 
-  @Test
-  @ExpectedFailure("sync13")
-  void holdsTransactionUntilInsertArrives() {
+  @ParameterizedTest
+  @EnumSource(WriterMode.class)
+  void holdsTransactionUntilInsertArrives(WriterMode mode) {
+    reader.setWriterMode(mode);
     Batch insert = insertSecondJob();
     mergeBatches(reader, updateAllJobs());
     assertThat(replayAndReadStates()).containsExactly("'new'");
@@ -62,7 +67,6 @@ class AwaitedWriteTest {
   }
 
   @Test
-  @ExpectedFailure("sync13")
   void holdsTransactionWhoseInsertFailsInSameMerge() {
     fleet.executeSql(
         reader,
@@ -76,7 +80,6 @@ class AwaitedWriteTest {
   }
 
   @Test
-  @ExpectedFailure("sync13")
   void holdsUpdateOfDefaultWhileInsertIsHeld() {
     Batch predecessor = fleet.commitBatch(inserter, "UPDATE job SET state = 'open'");
     mergeBatches(updater, predecessor);
@@ -91,19 +94,24 @@ class AwaitedWriteTest {
     assertThat(queryRows(reader, "SELECT count(note) FROM job")).containsExactly("2");
   }
 
-  @Test
-  void appliesTransactionAfterRegainedBatchIsSkipped() {
-    regainSecondJob();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesTransactionAfterAwaitedBatchIsSkipped(boolean isRegained) {
+    Batch insert = isRegained ? regainSecondJob() : insertSecondJob();
     mergeBatches(reader, updateAllJobs());
     Quarantine.MissingPredecessor missing = reader.getQuarantine().listMissingPredecessors().get(0);
 
     reader.skipPredecessor(missing.siteId(), missing.hash());
     assertThat(replayAndReadStates()).containsExactly("'done'");
+
+    mergeBatches(reader, insert);
+    assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
   }
 
-  @Test
-  void appliesTransactionAfterItsAuthorReportsRegainedBatchAsUnverified() {
-    Batch insert = regainSecondJob();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesTransactionAfterItsAuthorReportsAwaitedBatchAsUnverified(boolean isRegained) {
+    Batch insert = isRegained ? regainSecondJob() : insertSecondJob();
     mergeBatches(reader, updateAllJobs());
     assertThat(replayAndReadStates()).containsExactly("'new'");
     new UnverifiedBatches(updater.getDatabase())
@@ -114,9 +122,10 @@ class AwaitedWriteTest {
     assertThat(replayAndReadStates()).containsExactly("'done'");
   }
 
-  @Test
-  void restoresClocksOfLateInsertThatAnUpdateAwaits() {
-    Batch insert = regainSecondJob();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresClocksOfLateInsertThatAnUpdateAwaits(boolean isRegained) {
+    Batch insert = isRegained ? regainSecondJob() : insertSecondJob();
     fleet.advanceClock(10_000);
     new Horizon(Timestamp.toClock(fleet.getEpochMillis()), 1).storeHorizon(reader.getDatabase());
     fleet.advanceClock(10_000);
@@ -129,23 +138,19 @@ class AwaitedWriteTest {
 
   @Test
   void hidesLateEditWhileLaterWriteAwaitsRegainedBatch() {
-    Batch late = fleet.commitBatch(updater, "UPDATE job SET state = 'stale'");
-    fleet.advanceClock(1_000);
-    Batch collected = fleet.commitBatch(inserter, "UPDATE job SET state = 'paid'");
-    List.of(updater, reader).forEach(replica -> mergeBatches(replica, collected));
-    collectReaderClocks();
+    Batch late = commitStaleEdit(updater);
     Batch regained = regainSecondJob();
     mergeBatches(reader, late, updateAllJobs());
 
     restoreReaderClocks();
-    assertThat(replayAndReadStates()).singleElement().isIn("'paid'", "'done'");
+    assertThat(replayAndReadStates()).containsExactly("'paid'");
 
     mergeBatches(reader, regained);
+    restoreReaderClocks();
     assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
   }
 
   @Test
-  @ExpectedFailure("sync12")
   void holdsLateTransactionOfRestoredSiteUntilRegainedOneApplies() {
     regainSecondJob();
     Batch late = updateAllJobs();
@@ -184,7 +189,6 @@ class AwaitedWriteTest {
   }
 
   @Test
-  @ExpectedFailure("sync13")
   void holdsUpdateOfDefaultWhileInsertIsInTransit() {
     insertSecondJob();
     fleet.publishMigration("ALTER TABLE job ADD note TEXT");
@@ -196,10 +200,9 @@ class AwaitedWriteTest {
   }
 
   @Test
-  @ExpectedFailure("sync29")
   void omitsUpdateOfCollectedRowWhileEarlierBatchIsHeld() {
     mergeBatches(reader, fleet.commitBatch(inserter, "DELETE FROM job"));
-    collectReaderClocks();
+    collectClocks(reader);
     fleet.commitBatch(inserter, "INSERT INTO job VALUES (2, 'in transit')");
     mergeBatches(
         reader, fleet.commitBatch(inserter, "INSERT INTO job VALUES (3, 'held')"), updateAllJobs());
@@ -208,24 +211,181 @@ class AwaitedWriteTest {
         .containsExactly("'predecessor'");
   }
 
-  private void collectReaderClocks() {
+  @ParameterizedTest
+  @EnumSource(WriterMode.class)
+  void appliesTransactionOnceRowExistsAlthoughReplacedWriteIsMissing(WriterMode mode) {
+    reader.setWriterMode(mode);
+    Batch insert = insertSecondJob();
+    mergeBatches(updater, fleet.commitBatch(inserter, "UPDATE job SET state = 'in transit'"));
+    mergeBatches(reader, updateAllJobs());
+    assertThat(replayAndReadStates()).containsExactly("'new'");
+
+    try (Replica secondProcess = Replica.open(reader.getDatabase().getFile(), fleet)) {
+      mergeBatches(secondProcess, insert);
+    }
+    assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
+  }
+
+  @Test
+  void holdsUpdateOfCollectedValueWhileInsertIsHeld() {
+    Batch predecessor = fleet.commitBatch(inserter, "UPDATE job SET state = 'open'");
+    mergeBatches(updater, predecessor);
+    Batch insert = insertSecondJob();
+    collectClocks(updater);
+    mergeBatches(reader, insert);
+    mergeBatches(reader, updateAllJobs());
+    assertThat(replayAndReadStates()).containsExactly("'new'");
+
+    mergeBatches(reader, predecessor);
+    assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
+  }
+
+  @Test
+  @ExpectedFailure("sync13")
+  void holdsUpdateOfCollectedValueWhileInsertIsInTransit() {
+    insertSecondJob();
+    collectClocks(updater);
+
+    mergeBatches(reader, updateAllJobs());
+
+    assertThat(replayAndReadStates()).containsExactly("'new'");
+  }
+
+  @Test
+  void listsMergedUpdateOnceItsInsertIsHeld() {
+    mergeBatches(updater, fleet.commitBatch(inserter, "UPDATE job SET state = 'open'"));
+    Batch insert = insertSecondJob();
+    collectClocks(updater);
+    mergeBatches(reader, fleet.commitBatch(updater, "UPDATE job SET state = 'done' WHERE id = 2"));
+
+    mergeBatches(reader, insert);
+
+    assertThat(queryRows(reader, "SELECT reason FROM syncline_quarantine"))
+        .containsExactlyInAnyOrder("'predecessor'", "'missing_row'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesLateEditWhileLaterWriteAwaitsRow(boolean isSameAuthor) {
+    Batch late = commitStaleEdit(isSameAuthor ? updater : fleet.joinFrom(reader));
+    Batch insert = insertSecondJob();
+    mergeBatches(reader, late, updateAllJobs());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      restoreReaderClocks();
+      assertThat(replayAndReadStates()).containsExactly("'paid'");
+    }
+
+    mergeBatches(reader, insert);
+    reader.replayBatches();
+    restoreReaderClocks();
+    assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
+    assertThat(reader.getStatus().quarantinedEditCount()).isZero();
+  }
+
+  @Test
+  void hidesLateEditWhileLaterWriteFails() {
+    Batch late = commitStaleEdit(updater);
+    fleet.executeSql(
+        reader,
+        "CREATE TRIGGER local_veto BEFORE UPDATE ON job WHEN NEW.state = 'done' BEGIN SELECT RAISE(ABORT, 'no'); END");
+    mergeBatches(reader, late, updateAllJobs());
+    restoreReaderClocks();
+    assertThat(replayAndReadStates()).containsExactly("'paid'");
+    assertThat(reader.getQuarantine().findApplyError()).isPresent();
+
+    fleet.executeSql(reader, "DROP TRIGGER local_veto");
+    assertThat(replayAndReadStates()).containsExactly("'done'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SQL, 100000, false", "PAGE, 500000, true"})
+  void hidesLateEditWhoseLaterWriteFollowsFullStep(
+      WriterMode mode, int rowCount, boolean isSameAuthor) {
+    assertLateEditIsHiddenInEveryStep(mode, rowCount, isSameAuthor);
+  }
+
+  @Test
+  @ExpectedFailure("sync16")
+  void hidesLateEditOfGroupThatExceedsOneCommit() {
+    assertLateEditIsHiddenInEveryStep(WriterMode.SQL, 100_000, true);
+  }
+
+  private void assertLateEditIsHiddenInEveryStep(
+      WriterMode mode, int rowCount, boolean isSameAuthor) {
+    reader.setWriterMode(mode);
+    Batch late = commitStaleEdit(isSameAuthor ? updater : fleet.joinFrom(reader));
+    Batch bulk =
+        fleet.commitBatch(
+            updater,
+            "WITH RECURSIVE series(i) AS (SELECT 2 UNION ALL SELECT i + 1 FROM series WHERE i <= "
+                + rowCount
+                + ") INSERT INTO job SELECT i, '' FROM series");
+    Batch last = fleet.commitBatch(updater, "UPDATE job SET state = 'done' WHERE id = 1");
+    fleet.advanceClock(10_000);
+    new Horizon(Timestamp.toClock(fleet.getEpochMillis()), 1).storeHorizon(reader.getDatabase());
+    mergeBatches(reader, late, bulk, last);
+    restoreReaderClocks();
+
+    while (reader.replayBatches().hasProgress()) {
+      assertThat(queryRows(reader, STATE_SQL + " LIMIT 1"))
+          .singleElement()
+          .isIn("'paid'", "'done'");
+    }
+    assertThat(reader.getStatus().quarantinedEditCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void holdsTransactionOfRestoredSiteThatHasPrunedItsBranch(int ownBatchCount) {
+    Path file = directory.resolve("restored.db");
+    DatabaseFiles.copyPages(inserter.getDatabase(), file);
+    Batch regained = fleet.commitBatch(inserter, "INSERT INTO job VALUES (2, 'regained')");
+    try (Replica restored = Replica.open(file, fleet)) {
+      for (int index = 0; index < ownBatchCount; index++) {
+        fleet.advanceClock(1_000);
+        mergeBatches(reader, fleet.commitBatch(restored, "UPDATE job SET state = " + index));
+      }
+      mergeBatches(restored, regained);
+      restored.getSealedBatches().recordReceipt(1, Long.MAX_VALUE, 1, 1);
+      restored.getSealedBatches().deleteReplicated(Map.of(1L, 1L), Long.MAX_VALUE);
+      mergeBatches(reader, fleet.commitBatch(restored, "INSERT INTO job VALUES (3, 'last')"));
+    }
+    assertThat(replayAndReadStates()).hasSize(1);
+
+    mergeBatches(reader, regained);
+    assertThat(replayAndReadStates()).endsWith("'regained'", "'last'");
+  }
+
+  /** Returns an undelivered edit that loses to a value whose clock {@code reader} has collected. */
+  private Batch commitStaleEdit(Replica author) {
+    Batch late = fleet.commitBatch(author, "UPDATE job SET state = 'stale'");
     fleet.advanceClock(1_000);
-    new Collector(reader.getDatabase(), reader.getSchema(), reader.getOutbox(), fleet)
+    Batch collected = fleet.commitBatch(inserter, "UPDATE job SET state = 'paid'");
+    List.of(updater, reader).forEach(replica -> mergeBatches(replica, collected));
+    collectClocks(reader);
+    return late;
+  }
+
+  private void collectClocks(Replica replica) {
+    fleet.advanceClock(1_000);
+    new Collector(replica.getDatabase(), replica.getSchema(), replica.getOutbox(), fleet)
         .advanceIfDue(fleet.getEpochMillis(), 0, true);
-    reader.compactRowClocks();
+    replica.compactRowClocks();
   }
 
   private void restoreReaderClocks() {
     HistoryRestoration restoration =
         new HistoryRestoration(reader.getDatabase(), reader.getSchema(), reader.getOutbox());
-    for (int queryIndex = 0; queryIndex < 2; queryIndex++) {
-      restoration.acceptReply(
-          HistoryQuery.answerQuery(
-              restoration.createQuery(),
-              updater.getDatabase(),
-              updater.getSchema(),
-              updater.getOutbox()));
-    }
+    HistoryRestoration.Outcome outcome;
+    do {
+      outcome =
+          restoration.acceptReply(
+              HistoryQuery.answerQuery(
+                  restoration.createQuery(),
+                  updater.getDatabase(),
+                  updater.getSchema(),
+                  updater.getOutbox()));
+    } while (outcome == HistoryRestoration.Outcome.INCOMPLETE);
   }
 
   /** Merges into {@code updater} an INSERT that another copy of its file has sealed. */

@@ -52,13 +52,13 @@ class QuarantineListingTest {
 
     ReplicaFixture.mergeBatches(laptop, base, insert, update);
 
-    assertThat(ReplicaFixture.queryRows(laptop, "SELECT * FROM job")).containsExactly("1,'done'");
+    assertThat(ReplicaFixture.queryRows(laptop, "SELECT * FROM job")).containsExactly("1,'new'");
     assertThat(listReasons()).containsExactlyInAnyOrder("'schema_version'", "'missing_row'");
-    assertThat(laptop.getStatus().quarantinedEditCount()).isEqualTo(2);
+    assertThat(laptop.getStatus().quarantinedEditCount()).isEqualTo(3);
     assertThat(
             ReplicaFixture.queryRows(laptop, "SELECT quarantined_edit_count FROM syncline_status"))
-        .containsExactly("2");
-    Quarantine.Entry entry = laptop.getQuarantine().listHeldEdits(1, 5).get(0);
+        .containsExactly("3");
+    Quarantine.Entry entry = laptop.getQuarantine().listHeldEdits(2, 5).get(0);
     assertThat(entry.reason()).isEqualTo("missing_row");
     assertThat(entry.edit().timestamp().siteId()).isEqualTo(updater.getSiteId());
     assertThat(entry.edit().key() + " " + entry.edit().values()).contains("7", "done");

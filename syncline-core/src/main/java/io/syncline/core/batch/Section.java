@@ -35,8 +35,9 @@ import java.util.function.Consumer;
  * writes.
  *
  * <p>An omitted time equals the previous one. A row's replaced time starts as {@link
- * ReplacedTime#NO_ROW} if it has an INSERT, and otherwise as the last one with site id 0. Format
- * version 1 has neither REPLACED_TIMES nor the {@code hasReplacedTime} bits.
+ * ReplacedTime#NO_ROW} if it has an INSERT, and otherwise as the last one with site id 0. An UPDATE
+ * whose cells name no replaced write can have the time of its row's INSERT there. Format version 1
+ * has neither REPLACED_TIMES nor the {@code hasReplacedTime} bits.
  */
 public final class Section {
   static final int KEY_LENGTHS = 0;
@@ -87,11 +88,19 @@ public final class Section {
 
   /** Decodes the rows lazily, in ascending key order. */
   public Iterator<RowState> readRows() {
-    return new RowReader();
+    return new RowReader(/* keepsSeenInserts= */ false);
   }
 
   public void forEachRow(Consumer<RowState> consumer) {
     readRows().forEachRemaining(consumer);
+  }
+
+  /**
+   * Like {@link #forEachRow}, but the {@code insertReplacedTime} of a row without an INSERT can be
+   * the time of the INSERT that its author saw. Such a row must not be merged.
+   */
+  public void forEachRowWithSeenInsert(Consumer<RowState> consumer) {
+    new RowReader(/* keepsSeenInserts= */ true).forEachRemaining(consumer);
   }
 
   /** Returns the least key of a section that has rows. */
@@ -180,7 +189,10 @@ public final class Section {
     private Timestamp replacedTime = ReplacedTime.UNKNOWN;
     private Timestamp defaultReplacedTime = Timestamp.ZERO;
 
-    RowReader() {
+    private final boolean keepsSeenInserts;
+
+    RowReader(boolean keepsSeenInserts) {
+      this.keepsSeenInserts = keepsSeenInserts;
       for (int index = 0; index < streams.length; index++) {
         streams[index] = index < layout.streamCount ? openStream(index) : streams[0];
       }
@@ -211,7 +223,10 @@ public final class Section {
           readReplacedTime();
         }
       }
-      Timestamp insertReplacedTime = insertTime != null ? replacedTime : ReplacedTime.UNKNOWN;
+      Timestamp insertReplacedTime =
+          insertTime != null || (keepsSeenInserts && !isVersion1 && (flags & 4) != 0)
+              ? replacedTime
+              : ReplacedTime.UNKNOWN;
       return new RowState(
           key,
           insertTime,

@@ -51,7 +51,10 @@ final class SectionWriter {
     Timestamp insertTime = row.insertTime();
     Timestamp deleteTime = row.deleteTime();
     replacedTime = insertTime != null ? ReplacedTime.NO_ROW : defaultReplacedTime;
-    boolean hasReplacedTime = insertTime != null && !row.insertReplacedTime().equals(replacedTime);
+    boolean hasReplacedTime =
+        insertTime != null
+            ? !row.insertReplacedTime().equals(replacedTime)
+            : row.insertReplacedTime().clock() != 0 && row.insertReplacedTime().siteId() != 0;
     streams[STRUCTURE].writeVarint(
         row.cells().size() << 3
             | (hasReplacedTime ? 4 : 0)

@@ -44,8 +44,8 @@ final class HistoryRunner {
     conflictChecker = new ConflictChecker(schema);
     collects = history.hasStep(Step.Kind.COLLECT);
     historySources = new HistorySources(schema, sites, allBatches, this::allocateFile, history);
-    // A forgotten fork can apply out of order, and a pinned site can hold a forgotten duplicate.
-    canForgetBatches = !history.hasStep(Step.Kind.CLONE) && !history.hasStep(Step.Kind.PIN);
+    // A forgotten fork can apply out of order.
+    canForgetBatches = !history.hasStep(Step.Kind.CLONE);
   }
 
   /** Throws if a replica fails or differs from the model. Replaces all files in the directory. */

@@ -17,6 +17,7 @@ final class HistorySources {
   private final Supplier<Path> fileAllocator;
   private final RandomSource random;
   private final boolean hasClones;
+  private final boolean hasCollection;
 
   /** Takes live views of the history's sites and batches. */
   HistorySources(
@@ -31,17 +32,21 @@ final class HistorySources {
     this.fileAllocator = fileAllocator;
     random = new RandomSource(-history.seed());
     hasClones = history.hasStep(Step.Kind.CLONE);
+    hasCollection = history.hasStep(Step.Kind.COLLECT);
+  }
+
+  /** Returns whether each update has a timestamp that identifies or follows its row's INSERT. */
+  boolean namesEveryInsert() {
+    return !hasClones && !hasCollection;
   }
 
   /** Returns a description of the source that it used. */
   String restoreHistory(ModeledSite site) {
     for (ModeledSite source : random.shuffleElements(sites)) {
-      // A clone's unsealed edit has no batch under which its row could be provisional.
+      // A clone's unsealed edit is in no vector, so the site could not await it.
       if (!source.equals(site) && (!hasClones || source.getReplica().getOutbox().isEmpty())) {
         source.auditStatements();
-        if (site.restoreHistory(source.getReplica(), source.getReceivedBatches())) {
-          site.getProvisionalRows().addRows(source.getProvisionalRows());
-
+        if (site.restoreHistory(source.getReplica())) {
           return "replica" + sites.indexOf(source);
         }
       }
@@ -67,7 +72,7 @@ final class HistorySources {
       headquarters.applyMigrations(schema.getMigrations().subList(0, site.getLatestVersion()));
       headquarters.mergeBatches(batches.stream().map(SealedBatch::batch).toList());
       headquarters.replayQuarantine();
-      return site.restoreHistory(headquarters.getReplica(), batches);
+      return site.restoreHistory(headquarters.getReplica());
     }
   }
 }

@@ -15,18 +15,17 @@ import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.HeldBatches;
-import io.syncline.storage.batch.PendingUpdates;
+import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** A replica together with the state that the model expects of it. Each operation updates both. */
 final class ModeledSite implements AutoCloseable {
@@ -37,7 +36,7 @@ final class ModeledSite implements AutoCloseable {
   private final String connectionPragmas;
   private final ReceivedBatches received = new ReceivedBatches();
   private final List<SealedBatch> ownBatches = new ArrayList<>();
-  private final ProvisionalRows provisionalRows = new ProvisionalRows();
+
   private final DroppedValueChecker droppedValueChecker;
   private final ConflictChecker conflictChecker;
   private ReplicaDriver driver;
@@ -183,10 +182,6 @@ final class ModeledSite implements AutoCloseable {
     return ownBatches;
   }
 
-  ProvisionalRows getProvisionalRows() {
-    return provisionalRows;
-  }
-
   void auditStatements() {
     runAfterAudit(() -> {});
   }
@@ -201,26 +196,12 @@ final class ModeledSite implements AutoCloseable {
         Math.max(removedClock, Horizon.readHorizon(getReplica().getDatabase()).clock() - 1);
   }
 
-  /**
-   * Returns whether {@code source}, which has received {@code sourceBatches}, could supply the
-   * clocks.
-   */
-  boolean restoreHistory(Replica source, List<SealedBatch> sourceBatches) {
-    // The site must notice each batch that it lacks and that hides a timestamp.
-    List<SealedBatch> pendingBatches =
-        sourceBatches.stream().filter(received::containsBatch).toList();
+  /** Returns whether {@code source} could supply the clocks. */
+  boolean restoreHistory(Replica source) {
     if (driver.restoreHistory(source) != HistoryRestoration.Outcome.COMPLETE) {
       return false;
     }
     log.addCount(Counter.HISTORY_RESTORATIONS, 1);
-    HeldBatches held = new HeldBatches(getReplica().getDatabase());
-    provisionalRows.addRestoration(
-        received.getBatches().stream()
-            .filter(batch -> held.contains(batch.batch().hash()))
-            .flatMap(batch -> batch.edits().stream())
-            .map(Edit::rowId)
-            .collect(toSet()),
-        pendingBatches);
     return true;
   }
 
@@ -230,7 +211,7 @@ final class ModeledSite implements AutoCloseable {
 
   private void recordSnapshot(ModeledSite source) {
     removedClock = Math.max(removedClock, source.removedClock);
-    provisionalRows.addRows(source.provisionalRows);
+
     conflictChecker.recordSnapshot(this);
     droppedValueChecker.excludeBatches(source.getReceivedBatches());
     received.addBatches(source.getReceivedBatches());
@@ -241,7 +222,7 @@ final class ModeledSite implements AutoCloseable {
     version = source.version;
     latestVersion = source.latestVersion;
     appliedClock = source.appliedClock;
-    provisionalRows.addRows(source.provisionalRows);
+
     removedClock = source.removedClock;
     received.addBatches(source.getReceivedBatches());
   }
@@ -300,36 +281,94 @@ final class ModeledSite implements AutoCloseable {
       log.addTraceLine("  restored row clocks from " + sources.restoreHistory(this));
       driver.replayQuarantine();
     }
-    Set<Hash> deferredHashes =
-        new HashSet<>(version == latestVersion ? Set.of() : findDeferredHashes());
-    Map<Hash, Hash> awaitedWrites = new HashMap<>();
-    getReplica()
-        .getDatabase()
-        .forEachRow(
-            "SELECT hash, predecessor FROM _syncline_held WHERE is_blocked AND substr(predecessor, 1, 5) = zeroblob(5)",
-            row -> awaitedWrites.put(row.getHash(0), row.getHash(1)));
-    deferredHashes.addAll(awaitedWrites.keySet());
-    received.setDeferredHashes(deferredHashes);
-    awaitedWrites
-        .values()
-        .forEach(write -> received.checkWriteUnapplied((int) write.high(), write.low(), version));
-    List<SealedBatch> appliedBatches = received.findApplicableBatches(version);
+    DependencyModel dependencies =
+        new DependencyModel(schema.getVersion(version), schema.getAdoptedEdits());
+    List<SealedBatch> appliedBatches = findAppliedBatches(dependencies, sources.namesEveryInsert());
     appliedClock = SealedBatch.findMaxClock(appliedBatches);
     compareTables(appliedBatches);
     log.addCount(
         Counter.DROPPED_VALUES,
         droppedValueChecker.checkDroppedValues(getReplica(), appliedBatches));
-    long heldEditCount =
-        getReplica().getStatus().quarantinedEditCount()
-            - getReplica().getDatabase().queryLong("SELECT count(*)" + PendingUpdates.LISTED_SQL);
-    if (heldEditCount != received.countHeldEdits(version)) {
+    checkHeldEditCount(appliedBatches, dependencies);
+    log.addCount(Counter.COMPARISONS, 1);
+  }
+
+  /**
+   * An update of a missing row is held. The order of arrival decides only if the row has a DELETE
+   * or an unsealed edit, if the batch is the site's own, or unless {@code namesEveryInsert}. The
+   * replica's choice counts then, but each batch that it holds must still lack a row.
+   */
+  private List<SealedBatch> findAppliedBatches(
+      DependencyModel dependencies, boolean namesEveryInsert) {
+    Set<Hash> deferredHashes = version == latestVersion ? Set.of() : findDeferredHashes();
+    Set<RowId> unsealedRowIds = readUnsealedEdits().stream().map(Edit::rowId).collect(toSet());
+
+    HeldBatches held = new HeldBatches(getReplica().getDatabase());
+    Predicate<SealedBatch> isBlocked =
+        batch ->
+            deferredHashes.contains(batch.batch().hash())
+                || (!ownBatches.contains(batch) && dependencies.isForkMissing(batch));
+    Predicate<RowId> isAwaited =
+        rowId ->
+            namesEveryInsert && !dependencies.hasDelete(rowId) && !unsealedRowIds.contains(rowId);
+    List<SealedBatch> appliedBatches =
+        received.findApplicableBatches(
+            version,
+            dependencies,
+            batch ->
+                !isBlocked.test(batch)
+                    && (ownBatches.contains(batch)
+                        || (dependencies.findMissingRowIds(batch).stream().noneMatch(isAwaited)
+                            && !held.contains(batch.batch().hash()))));
+    for (SealedBatch batch : received.listNextBatches(version, appliedBatches)) {
+      if (!isBlocked.test(batch)
+          && dependencies.findMissingRowIds(batch).isEmpty()
+          && batch.edits().stream().map(Edit::rowId).noneMatch(unsealedRowIds::contains)) {
+        throw new PropertyViolationException(batch + " is held, but lacks no row and no batch");
+      }
+    }
+    return appliedBatches;
+  }
+
+  private void checkHeldEditCount(List<SealedBatch> appliedBatches, DependencyModel dependencies) {
+    List<SealedBatch> heldBatches = new ArrayList<>(received.getBatches());
+    heldBatches.removeAll(appliedBatches);
+    long expectedCount = ReceivedBatches.countEdits(heldBatches);
+    Set<RowId> heldInsertRowIds = selectRowIds(heldBatches, Edit.Kind.INSERT);
+    // A merged update is listed if it follows a held INSERT of its row, or lost its row unseen.
+    long maxPendingCount =
+        appliedBatches.stream()
+            .flatMap(batch -> batch.edits().stream())
+            .filter(
+                edit -> edit.kind() == Edit.Kind.UPDATE && dependencies.isRowMissing(edit.rowId()))
+            .filter(
+                edit ->
+                    heldInsertRowIds.contains(edit.rowId())
+                        || edit.time().siteId() == getReplica().getSiteId())
+            .count();
+    long statusCount = getReplica().getStatus().quarantinedEditCount();
+    long listedCount =
+        getReplica().getQuarantine().listGroups().stream()
+            .filter(group -> !Set.of("dropped", "missed_migration").contains(group.reason()))
+            .mapToLong(Quarantine.Group::count)
+            .sum();
+    if (statusCount != listedCount
+        || statusCount < expectedCount
+        || statusCount > expectedCount + maxPendingCount) {
       throw new PropertyViolationException(
           Text.format(
-              "wrong held edit count: %d, expected %d",
-              heldEditCount, received.countHeldEdits(version)));
+              "wrong held edit count: statusCount=%d, listedCount=%d, expected %d and at most %d merged updates",
+              statusCount, listedCount, expectedCount, maxPendingCount));
     }
-    log.addCount(Counter.COMPARISONS, 1);
-    log.addCountIf(Counter.COMPARISONS_WITH_HELD_EDITS, heldEditCount > 0);
+    log.addCountIf(Counter.COMPARISONS_WITH_HELD_EDITS, expectedCount > 0);
+  }
+
+  private static Set<RowId> selectRowIds(List<SealedBatch> batches, Edit.Kind kind) {
+    return batches.stream()
+        .flatMap(batch -> batch.edits().stream())
+        .filter(edit -> edit.kind() == kind)
+        .map(Edit::rowId)
+        .collect(toSet());
   }
 
   /** Returns the batches before the horizon that the replica holds for a later version. */
@@ -354,7 +393,7 @@ final class ModeledSite implements AutoCloseable {
     schema.getAdoptedEdits().forEach(model::addEdit);
     appliedBatches.forEach(batch -> batch.edits().forEach(model::addEdit));
     unsealedEdits.forEach(model::addEdit);
-    Set<RowId> provisionalRowIds = provisionalRows.findRowIds(appliedBatches);
+    Set<RowId> provisionalRowIds = new HashSet<>();
     if (hadClockError) { // A row shows the effect of restamping only after the next merge or seal.
       unsealedEdits.forEach(edit -> provisionalRowIds.add(edit.rowId()));
     }

@@ -8,6 +8,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sim.simulation.fleet.SiteListener;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.client.DeviceNode;
@@ -19,7 +20,9 @@ import io.syncline.sync.site.SnapshotFile;
 import io.syncline.sync.wire.ClockSkewException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,13 +84,15 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
   void keepsNewerEditsThatPinnedSiteMergedBeforeTheRows() {
     laptop.getReplica().getSchema().setPin(1);
     publishMigration("REPLACE INTO job VALUES ('a', 'migrated'), ('d', 'seeded')");
-    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id IN ('a', 'd')");
+    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id = 'a'");
+    syncDevice(laptop);
+    commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id IN ('b', 'd')");
 
     syncDevice(laptop);
     assertThat(readJobs(laptop)).containsExactly("a=newer", "b=new", "c=new");
 
     laptop.getReplica().getSchema().clearPin();
-    assertJobsEverywhere("a=newer", "b=new", "c=new", "d=newer");
+    assertJobsEverywhere("a=newer", "b=newer", "c=new", "d=newer");
   }
 
   @Test
@@ -124,7 +129,51 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void convergesOnSiteThatHasCollectedTheClockOfALaterEdit() {
+  void showsVersionWithItsRowsDuringRebuild() {
+    passMigrationInIsolatedRegion().forEach(fleet::startSite);
+    assertRebuildShowsVersionWithItsRows();
+  }
+
+  @Test
+  void showsVersionWithItsRowsDuringRebuildThatRemovesCollectedEdits() {
+    List<SimulatedSite> quorum = passMigrationInIsolatedRegion();
+    fleet.getSites().stream()
+        .filter(site -> site.isDepot() && !quorum.contains(site))
+        .forEach(fleet::stopSite);
+    quorum.forEach(fleet::startSite);
+    try {
+      assertRebuildShowsVersionWithItsRows();
+    } catch (AssertionError e) {
+      Assumptions.abort("broken (listed) pub38: " + e); // An expected failure.
+    }
+  }
+
+  private void assertRebuildShowsVersionWithItsRows() {
+    fleet.getScheduler().runFor(60_000);
+    fleet.awaitResult(
+        headquarters.callSite(
+            (environment, site) -> new Headquarters(environment, site).revokeSite("depot")));
+    List<Long> rowCounts = new ArrayList<>();
+    fleet.setListener(
+        new SiteListener() {
+          @Override
+          public void onReplicaCommit(SimulatedSite site) {
+            try (Database reader =
+                Database.openReadOnly(laptop.getDirectory().resolve("data.db"))) {
+              if (reader.queryLong("SELECT 1 FROM sqlite_schema WHERE name = 'copy'") != 0) {
+                rowCounts.add(reader.queryLong("SELECT count(*) FROM copy"));
+              }
+            }
+          }
+        });
+
+    assertThat(syncDevice(laptop, headquarters).isSnapshotLoaded()).isTrue();
+
+    assertThat(rowCounts).containsOnly(3L);
+  }
+
+  /** Moves the laptop's horizon past an unknown migration, and returns its stopped voters. */
+  private List<SimulatedSite> passMigrationInIsolatedRegion() {
     List<SimulatedSite> region = List.of(depot, fleet.addSite("neighbor", Role.DEPOT));
     List<SimulatedSite> quorum =
         List.of(headquarters, fleet.addSite("east", Role.DEPOT), fleet.addSite("west", Role.DEPOT));
@@ -156,8 +205,12 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
             .clock();
     assertThat(Horizon.readHorizon(laptop.getReplica().getDatabase()).clock())
         .isGreaterThan(residualClock);
+    return quorum;
+  }
 
-    quorum.forEach(fleet::startSite);
+  @Test
+  void convergesOnSiteThatHasCollectedTheClockOfALaterEdit() {
+    passMigrationInIsolatedRegion().forEach(fleet::startSite);
     fleet.getScheduler().runFor(60_000);
     ControlStore source = getSite(headquarters).getControlStore();
     source

@@ -5,11 +5,13 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The held batches that await a write outside their own chain. Their column {@code predecessor} has
- * its site id and clock, in 8 bytes each.
+ * its site id and clock, in 8 bytes each, and {@code awaited_row} the {@link MissingRow}, if any.
  */
 public final class AwaitedWrites {
   private final Database database;
@@ -18,12 +20,40 @@ public final class AwaitedWrites {
     this.database = database;
   }
 
-  /** Blocks a batch, whose predecessor is applied, until a batch reaches {@code writeTime}. */
-  public void awaitWrite(Hash hash, Timestamp writeTime) {
+  /** Blocks a batch until a batch reaches {@code write}. */
+  public void awaitWrite(Hash hash, RequiredWrite write) {
     database.execute(
-        "UPDATE _syncline_held SET is_blocked = 1, predecessor = ? WHERE hash = ?",
-        encodeWriteTime(writeTime),
+        "UPDATE _syncline_held SET is_blocked = 1, predecessor = ?, awaited_row = nullif(?, x'') WHERE hash = ?",
+        encodeWriteTime(write.time()),
+        write.row() == null ? new byte[0] : write.row().encodeRow(),
         hash);
+  }
+
+  /** Undoes {@link #awaitWrite} for a batch whose predecessor is not applied. */
+  public void awaitPredecessor(Batch batch) {
+    database.execute(
+        "UPDATE _syncline_held SET is_blocked = 1, predecessor = ?, awaited_row = NULL WHERE hash = ?",
+        batch.header().predecessor(),
+        batch.hash());
+  }
+
+  /** Returns the hashes of the batches that await a row which satisfies {@code isSelected}. */
+  public List<Hash> listAwaitingHashes(Predicate<MissingRow> isSelected) {
+    List<Hash> hashes = new ArrayList<>();
+    database.forEachRow(
+        "SELECT hash, awaited_row FROM _syncline_held WHERE awaited_row NOT NULL AND is_blocked",
+        row -> {
+          if (isSelected.test(MissingRow.decodeRow(row.getBytes(1)))) {
+            hashes.add(row.getHash(0));
+          }
+        });
+    return hashes;
+  }
+
+  /** Makes the next replay examine a batch that awaits a row. */
+  public void unblockBatch(Hash hash) {
+    database.execute(
+        "UPDATE _syncline_held SET is_blocked = 0 WHERE hash = ? AND awaited_row NOT NULL", hash);
   }
 
   /**
@@ -65,8 +95,10 @@ public final class AwaitedWrites {
         new Hash(Timestamp.MAX_SITE_ID + 1L, 0));
   }
 
-  /** Returns the batches that lack only a write of {@code batch}. */
-  public List<Batch> listDependents(Batch batch, int schemaVersion) {
+  /**
+   * Returns the batches that lack only a write from {@code minClock} to the end of {@code batch}.
+   */
+  public List<Batch> listDependents(Batch batch, long minClock, int schemaVersion) {
     return database
         .queryList(
             "SELECT header, hash FROM _syncline_held WHERE "
@@ -75,7 +107,7 @@ public final class AwaitedWrites {
             new BodyStore(database)::mapBatch,
             schemaVersion,
             batch.header().siteId(),
-            batch.header().minClock(),
+            minClock,
             batch.header().maxClock())
         .stream()
         .filter(dependent -> new HeldBatches(database).isHeldWithHistory(dependent.hash()))

@@ -2,6 +2,8 @@ package io.syncline.storage.batch;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.util.Text;
@@ -11,17 +13,19 @@ import io.syncline.storage.sqlite.Metadata;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
  * Stores received batches that cannot apply yet, as they arrived.
  *
- * <p>{@code is_blocked} means that the predecessor is not applied. Once it is, {@code predecessor}
- * can name an {@link AwaitedWrites awaited write} instead. Only format version 1 sets {@code
- * is_early}, and nothing reads it. An {@code error} stands until the database's schema changes or
- * an operator retries it. {@code history_state} is 1 while the collected clocks of the batch's rows
- * are being restored, and 2 once they are.
+ * <p>{@code is_blocked} means that the predecessor is not applied. {@code predecessor} can name an
+ * {@link AwaitedWrites awaited write} instead. Only format version 1 sets {@code is_early}, and
+ * nothing reads it. An {@code error} stands until the database's schema changes or an operator
+ * retries it. {@code history_state} is 1 while the collected clocks of the batch's rows are being
+ * restored, and 2 once they are. {@code required_clocks} then has the writes that must apply no
+ * later than the batch, as varint pairs of a site id and a clock.
  */
 public final class HeldBatches {
   private static final String NEEDS_HISTORY_SQL =
@@ -44,6 +48,7 @@ public final class HeldBatches {
       """
       CASE WHEN error NOT NULL AND error_cookie = ?2 THEN 'apply_error'
         WHEN required_version > ?1 THEN 'schema_version'
+        WHEN is_blocked AND awaited_row NOT NULL THEN 'missing_row'
         WHEN is_blocked THEN 'predecessor' WHEN"""
           + NEEDS_HISTORY_SQL
           + " THEN 'history' ELSE 'ready' END";
@@ -68,7 +73,14 @@ public final class HeldBatches {
   /** Selects the batches whose predecessor is neither applied nor held. */
   static final String MISSING_PREDECESSORS_SQL =
       " FROM _syncline_held WHERE is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held)"
-          + " AND NOT EXISTS (SELECT 1 FROM (SELECT site_id AS author, max_clock AS high FROM _syncline_held) WHERE author = site_id AND "
+          + " AND (awaited_row IS NULL OR NOT EXISTS (SELECT 1 FROM (SELECT site_id AS author, max(max_clock) AS high"
+          + " FROM _syncline_held GROUP BY 1 UNION ALL SELECT "
+          + Migration.RESIDUAL_SITE_ID
+          + ", "
+          + Long.MAX_VALUE
+          + ") WHERE "
+          + AwaitedWrites.formatAwaitedCondition("author", "0", "high")
+          + ")) AND NOT EXISTS (SELECT 1 FROM (SELECT site_id AS author, max_clock AS high FROM _syncline_held) WHERE author = site_id AND "
           + AwaitedWrites.formatAwaitedCondition("author", "high", "high")
           + ")";
 
@@ -96,13 +108,29 @@ public final class HeldBatches {
     extendTable(database);
   }
 
-  /** Adds the columns that collection needs, unless they exist. */
+  /** Adds the columns that format version 1 lacks, unless they exist. */
   public static void extendTable(Database database) {
-    if (database.queryLong(
-            "SELECT 1 FROM pragma_table_info('_syncline_held') WHERE name = 'min_clock'")
-        != 0) {
-      return;
+    if (!hasColumn(database, "min_clock")) {
+      addCollectionColumns(database);
     }
+    if (!hasColumn(database, "awaited_row")) {
+      database.executeScript(
+          """
+          ALTER TABLE _syncline_held ADD awaited_row BLOB;
+          ALTER TABLE _syncline_held ADD required_clocks BLOB;
+          CREATE INDEX _syncline_held_row ON _syncline_held(is_blocked) WHERE awaited_row NOT NULL""");
+      new HeldBatches(database).clearRestorations();
+    }
+    PendingUpdates.extendTable(database);
+  }
+
+  private static boolean hasColumn(Database database, String columnName) {
+    return database.queryLong(
+            "SELECT 1 FROM pragma_table_info('_syncline_held') WHERE name = ?", columnName)
+        != 0;
+  }
+
+  private static void addCollectionColumns(Database database) {
     database.executeScript(
         """
         ALTER TABLE _syncline_held ADD min_clock INTEGER NOT NULL DEFAULT 0;
@@ -143,7 +171,7 @@ public final class HeldBatches {
     BatchHeader header = batch.header();
     BodyStore.Reference stored = bodies.copyBatch(batch);
     database.execute(
-        "INSERT INTO _syncline_held VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, NULL, NULL, ?, 0)",
+        "INSERT INTO _syncline_held VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, 0, NULL, NULL, ?, 0, NULL, NULL)",
         batch.hash(),
         header.siteId(),
         header.predecessor(),
@@ -228,6 +256,18 @@ public final class HeldBatches {
     return database.queryList(SELECT + "ORDER BY site_id, max_clock", bodies::mapBatch);
   }
 
+  public Optional<Batch> findBatch(Hash hash) {
+    return database.queryFirst(SELECT + "WHERE hash = ?", bodies::mapBatch, hash);
+  }
+
+  /** Passes the hashes of the first {@code limit} batches in insertion order. */
+  public void forEachHash(long limit, Consumer<Hash> consumer) {
+    database.forEachRow(
+        "SELECT hash FROM _syncline_held ORDER BY rowid LIMIT ?",
+        row -> consumer.accept(row.getHash(0)),
+        limit);
+  }
+
   /** Passes each batch in insertion order. {@code consumer} may update or release held batches. */
   public void forEachBatch(Consumer<Batch> consumer) {
     forEachRowid(
@@ -301,6 +341,39 @@ public final class HeldBatches {
         hash);
   }
 
+  /** Stores, per site id, the clock up to which its batches must apply no later than this one. */
+  public void setRequiredClocks(Hash hash, Map<Integer, Long> clocks) {
+    ByteWriter writer = new ByteWriter();
+    clocks.forEach(
+        (siteId, clock) -> {
+          writer.writeVarint(siteId);
+          writer.writeVarint(clock);
+        });
+    database.execute(
+        "UPDATE _syncline_held SET required_clocks = nullif(?, x'') WHERE hash = ?",
+        writer.toByteArray(),
+        hash);
+  }
+
+  /** Returns the argument of {@link #setRequiredClocks} while the batch's clocks are restored. */
+  public Map<Integer, Long> getRequiredClocks(Hash hash) {
+    Map<Integer, Long> clocks = new HashMap<>();
+    database.forEachRow(
+        "SELECT required_clocks FROM _syncline_held WHERE hash = ? AND history_state = 2 AND required_clocks NOT NULL",
+        row -> {
+          for (ByteReader reader = new ByteReader(row.getBytes(0)); reader.hasRemaining(); ) {
+            clocks.put(reader.readInt("siteId"), reader.readVarint());
+          }
+        },
+        hash);
+    return clocks;
+  }
+
+  /** Undoes {@link #recordRestoration} for one batch. */
+  public void clearRestoration(Hash hash) {
+    database.execute("UPDATE _syncline_held SET history_state = 0 WHERE hash = ?", hash);
+  }
+
   public boolean hasUnfinishedRestoration() {
     return database.queryLong(
             "SELECT 1 FROM _syncline_held WHERE history_state AND history_state = 1")
@@ -353,10 +426,13 @@ public final class HeldBatches {
           UNION SELECT _syncline_held.rowid, hash, site_id, max_clock FROM chain CROSS JOIN _syncline_held
             ON predecessor = head AND site_id = author WHERE is_blocked AND required_version <= ?1
           UNION SELECT _syncline_held.rowid, hash, site_id, max_clock FROM chain CROSS JOIN _syncline_held
-            ON %s WHERE is_blocked AND required_version <= ?1
+            ON %s WHERE is_blocked AND required_version <= ?1 AND (site_id != author OR %s)
           LIMIT ?3)
         SELECT %s FROM chain CROSS JOIN _syncline_held ON _syncline_held.rowid = id""",
-        REASON_SQL, AwaitedWrites.formatAwaitedCondition("author", "0", "high"), columns);
+        REASON_SQL,
+        AwaitedWrites.formatAwaitedCondition("author", "0", "high"),
+        AwaitedWrites.formatAwaitedCondition("author", "high", "high"),
+        columns);
   }
 
   public boolean hasBatchesAfterVersion(int schemaVersion) {

@@ -1,5 +1,7 @@
 package io.syncline.storage.batch;
 
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -15,17 +17,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Indexes the merged updates that no table shows because their row's INSERT is not applied. Their
- * values are in the row's clock. While the site holds earlier batches, one of which may have that
- * INSERT, the quarantine lists them with the reason {@value #REASON}. It always lists the site's
- * own updates of a row that has vanished without a DELETE.
+ * values are in the row's clock. While the site holds the batch with that INSERT, which {@code
+ * insert_hash} names, the quarantine lists them with the reason {@value #REASON}. It always lists
+ * the site's own updates of a row that has vanished without a DELETE.
  */
 public final class PendingUpdates {
   static final String REASON = "missing_row";
 
   private static final String TABLE = "_syncline_pending_update";
 
+  private static final int KEY_COLUMN_COUNT = 4;
+
   private static final String IS_LISTED_SQL =
-      "(coalesce(_syncline_pending_update.clock > (SELECT min(min_clock) FROM _syncline_held), 0)"
+      "(insert_hash IN (SELECT hash FROM _syncline_held)"
+          + " OR insert_hash IN (SELECT hash FROM _syncline_unverified)"
           + " OR EXISTS (SELECT 1 FROM _syncline_conflict AS own"
           + " WHERE (own.table_id, own.row_key, own.clock) = (_syncline_pending_update.table_id,"
           + " _syncline_pending_update.row_key, _syncline_pending_update.clock) AND own.winner_clock IS NULL"
@@ -48,6 +53,60 @@ public final class PendingUpdates {
         """
         CREATE TABLE _syncline_pending_update(table_id INTEGER, row_key BLOB, clock INTEGER,
           site_id INTEGER, PRIMARY KEY(table_id, row_key, clock, site_id)) WITHOUT ROWID""");
+    addInsertColumn(database);
+  }
+
+  /** Upgrades the table of format version 2. Idempotent. */
+  static void extendTable(Database database) {
+    if (database.queryLong("SELECT count(*) FROM pragma_table_info(?)", TABLE)
+        == KEY_COLUMN_COUNT) {
+      addInsertColumn(database);
+      linkInserts(database, new HeldBatches(database)::forEachBatch);
+    }
+  }
+
+  private static void addInsertColumn(Database database) {
+    database.executeScript("ALTER TABLE " + TABLE + " ADD insert_hash BLOB NOT NULL DEFAULT x''");
+  }
+
+  /** Lists the merged updates whose rows are inserted by the held batches of {@code source}. */
+  public static void linkInserts(Database database, Consumer<Consumer<Batch>> source) {
+    linkInserts(database, source, "TRUE");
+  }
+
+  private static void linkInserts(
+      Database database, Consumer<Consumer<Batch>> source, String conditionSql) {
+    long maxClock =
+        database.queryLong("SELECT max(clock) FROM " + TABLE + " WHERE " + conditionSql);
+    if (maxClock == 0) {
+      return;
+    }
+    String sql =
+        "UPDATE "
+            + TABLE
+            + " SET insert_hash = ? WHERE table_id = ? AND row_key = ? AND clock > ? AND "
+            + conditionSql;
+    source.accept(
+        batch -> {
+          if (batch.header().minClock() < maxClock) {
+            linkBatch(database, batch, sql);
+          }
+        });
+  }
+
+  private static void linkBatch(Database database, Batch batch, String sql) {
+    try {
+      batch.forEachRow(
+          (tableId, row) -> {
+            Timestamp insertTime = row.insertTime();
+            if (insertTime != null && row.isVisible()) {
+              database.execute(
+                  sql, batch.hash(), tableId, row.key().getBytes(), insertTime.clock());
+            }
+          });
+    } catch (MalformedDataException expected) {
+      // The replay reports this batch as apply_error.
+    }
   }
 
   /**
@@ -67,7 +126,8 @@ public final class PendingUpdates {
     oldTimes.stream()
         .filter(time -> !newTimes.contains(time))
         .forEach(time -> writer.deleteRow(TABLE, table.getId(), key, time.clock(), time.siteId()));
-    newTimes.forEach(time -> writer.putRow(TABLE, table.getId(), key, time.clock(), time.siteId()));
+    newTimes.forEach(
+        time -> writer.putRow(TABLE, table.getId(), key, time.clock(), time.siteId(), new byte[0]));
   }
 
   /** Such a row never had an INSERT, so it is absent because of a DELETE. */
@@ -103,6 +163,11 @@ public final class PendingUpdates {
 
   /** Removes the unlisted entries of updates made before {@code beforeMillis}. */
   static void purgeEntries(Database database, long beforeMillis) {
+    // The conflict that lists an own update expires, but a revoked depot's INSERT stays releasable.
+    linkInserts(
+        database,
+        consumer -> new UnverifiedBatches(database).listBatches().forEach(consumer),
+        IS_LISTED_SQL);
     database.execute(
         "DELETE FROM " + TABLE + " WHERE clock >> ? < ? AND NOT " + IS_LISTED_SQL,
         Timestamp.COUNTER_BITS,

@@ -7,9 +7,11 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -51,7 +53,8 @@ public final class SealedBatches {
 
   /** Returns false if this file's chain ends before {@code head}, or has another batch there. */
   public boolean canContain(ChainHead head) {
-    return getChainHead().sequence() >= head.sequence()
+    ChainHead ownHead = getChainHead();
+    return (ownHead.sequence() > head.sequence() || ownHead.hash().equals(head.hash()))
         && database.queryLong(
                 "SELECT hash != ? FROM _syncline_sealed WHERE sequence = ?",
                 head.hash(),
@@ -151,9 +154,13 @@ public final class SealedBatches {
     recordReceipt(sequence, sequence, 0, NO_RECEIPT);
   }
 
-  /** Deletes the batches sealed before a time whose receipt {@code replicatedVector} covers. */
+  /**
+   * Deletes the batches sealed before a time whose receipt {@code replicatedVector} covers. Those
+   * from a recent fork of the chain on stay, because they identify this file's branch.
+   */
   public void deleteReplicated(Map<Long, Long> replicatedVector, long sealedBeforeMillis) {
     bodies.finishDeletion();
+    long forkSequence = findForkSequence();
     for (long streamId : listReceiptStreams()) {
       // The oldest batches that fit one short transaction.
       String sequencesSql =
@@ -161,18 +168,40 @@ public final class SealedBatches {
           SELECT sequence FROM (
             SELECT sequence, sum(body_size) OVER (ORDER BY sequence) - body_size AS byte_count FROM (
               SELECT sequence, body_size FROM _syncline_sealed
-              WHERE receipt_stream = ? AND receipt_offset BETWEEN 0 AND ? AND sealed_at < ?
+              WHERE receipt_stream = ? AND receipt_offset BETWEEN 0 AND ? AND sealed_at < ? AND +sequence < ?
               ORDER BY receipt_offset, sequence LIMIT 1000))
           WHERE byte_count < 16 << 20""";
       long offset = replicatedVector.getOrDefault(streamId, 0L);
-      while (database.queryLong(sequencesSql, streamId, offset, sealedBeforeMillis) != 0) {
+      while (database.queryLong(sequencesSql, streamId, offset, sealedBeforeMillis, forkSequence)
+          != 0) {
         deleteBatches(
             " FROM _syncline_sealed WHERE sequence IN (" + sequencesSql + ")",
             streamId,
             offset,
-            sealedBeforeMillis);
+            sealedBeforeMillis,
+            forkSequence);
       }
     }
+  }
+
+  /** Returns the least sequence that two remembered batches of this site have. */
+  private long findForkSequence() {
+    Set<Long> sequences = new HashSet<>();
+    List<Integer> ownSiteIds =
+        listBatches(0, 1).stream().map(batch -> batch.header().siteId()).toList();
+    List<ChainHead> entries = new ArrayList<>();
+    new AppliedBatches(database)
+        .forEachChain(
+            (siteId, chain) -> {
+              if (ownSiteIds.contains(siteId)) {
+                entries.addAll(chain.listEntries());
+              }
+            });
+    return entries.stream()
+        .mapToLong(ChainHead::sequence)
+        .filter(sequence -> sequence > 0 && !sequences.add(sequence))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Deletes all batches and the chain, for a copy that becomes another site. */

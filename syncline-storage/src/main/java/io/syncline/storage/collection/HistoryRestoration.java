@@ -260,9 +260,11 @@ public final class HistoryRestoration {
 
   private void finishPass(LateBatches batches) {
     isPassFinished = true;
-    batches
-        .removeIndependentBatches(listUndecidedBatches())
-        .forEach(batch -> held.recordRestoration(batch.hash(), true));
+    Map<Hash, Map<Integer, Long>> requiredClocks = batches.groupClocksByBatch();
+    for (Batch batch : batches.removeIndependentBatches(listUndecidedBatches())) {
+      held.recordRestoration(batch.hash(), true);
+      held.setRequiredClocks(batch.hash(), requiredClocks.getOrDefault(batch.hash(), Map.of()));
+    }
     heldDeletes.values().removeIf(batch -> !batches.containsBatch(batch));
   }
 

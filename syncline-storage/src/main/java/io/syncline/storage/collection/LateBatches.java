@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The held batches whose clocks are being restored. A batch depends on each held write that hides a
@@ -43,6 +44,19 @@ final class LateBatches {
     requiredClocks
         .computeIfAbsent(time.siteId(), siteId -> new HashMap<>())
         .merge(batch.hash(), time.clock(), Math::max);
+  }
+
+  /** Returns, per dependent batch and per author of a write, the greatest clock that it needs. */
+  Map<Hash, Map<Integer, Long>> groupClocksByBatch() {
+    Map<Hash, Map<Integer, Long>> clocksByHash = new HashMap<>();
+    requiredClocks.forEach(
+        (siteId, clocks) ->
+            clocks.forEach(
+                (hash, clock) ->
+                    clocksByHash
+                        .computeIfAbsent(hash, unused -> new TreeMap<>())
+                        .put(siteId, clock)));
+    return clocksByHash;
   }
 
   /** Removes and returns the batches that do not depend, even indirectly, on {@code blocked}. */

@@ -218,8 +218,24 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     if (insertTime != null) {
       RowState seen = seenByEditTime.apply(insertTime);
       insertReplacedTime = addHorizon(findRowTime(row, seen), insertTime, seen);
+    } else if (deleteTime == null && !cells.isEmpty()) {
+      insertReplacedTime = findUnnamedInsert(cells, seenByEditTime.apply(cells.get(0).timestamp()));
     }
     return new RowState(row.key(), insertTime, deleteTime, cells, insertReplacedTime, deletedRow);
+  }
+
+  /**
+   * Returns the time of another site's INSERT of an updated row, unless one of {@code cells} names
+   * a write that follows it. A site that lacks the row awaits that INSERT.
+   */
+  private static Timestamp findUnnamedInsert(List<Cell> cells, RowState seen) {
+    Timestamp time = seen.insertTime();
+    return time == null
+            || time.siteId() == 0
+            || time.siteId() == cells.get(0).timestamp().siteId()
+            || cells.stream().anyMatch(cell -> cell.replacedTime().clock() != 0)
+        ? ReplacedTime.UNKNOWN
+        : time;
   }
 
   /** A row that has a DELETE has lost no clock since. */

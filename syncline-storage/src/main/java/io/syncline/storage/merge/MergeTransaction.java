@@ -4,9 +4,10 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
-import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.util.Text;
+import io.syncline.storage.batch.PendingUpdates;
+import io.syncline.storage.batch.RequiredWrite;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.row.Horizon;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Applies or holds received batches inside one transaction. */
@@ -24,14 +26,21 @@ final class MergeTransaction {
 
   private final MergeStores stores;
   private final Catalog catalog;
+  private final Function<Batch, List<RequiredWrite>> rowWriteFinder;
   private final MergeResult result = new MergeResult();
   private final Map<Integer, Long> schemaHashes = new HashMap<>();
 
   /** A batch that cannot apply yet. */
   private record HeldBatch(
-      Batch batch, boolean isBlocked, boolean isFit, @Nullable Timestamp awaitedTime) {}
+      Batch batch, boolean isBlocked, boolean isFit, @Nullable RequiredWrite awaitedWrite) {}
 
+  /** Holds no batch for a missing row. */
   MergeTransaction(MergeStores stores) {
+    this(stores, batch -> List.of());
+  }
+
+  MergeTransaction(MergeStores stores, Function<Batch, List<RequiredWrite>> rowWriteFinder) {
+    this.rowWriteFinder = rowWriteFinder;
     this.stores = stores;
     this.catalog = stores.schema.getCatalog();
   }
@@ -47,20 +56,27 @@ final class MergeTransaction {
    * @param blockedSiteListener receives the sites whose batch waits only for a predecessor
    */
   List<Batch> selectApplicableBatches(List<Batch> batches, Consumer<Integer> blockedSiteListener) {
-    return selectBatches(
-        batches,
-        held -> {
-          BatchHeader header = held.batch().header();
-          if (stores.held.holdBatch(held.batch(), held.isBlocked())) {
-            result.addHeldEdits(header.editCount());
-            if (held.isFit()) {
-              blockedSiteListener.accept(header.siteId());
-            }
-          }
-          if (held.awaitedTime() != null) {
-            stores.awaited.awaitWrite(held.batch().hash(), held.awaitedTime());
-          }
-        });
+    List<Batch> heldBatches = new ArrayList<>();
+    List<Batch> applicable =
+        selectBatches(
+            batches,
+            held -> {
+              BatchHeader header = held.batch().header();
+              if (stores.held.holdBatch(held.batch(), held.isBlocked())) {
+                heldBatches.add(held.batch());
+                result.addHeldEdits(header.editCount());
+                if (held.isFit()) {
+                  blockedSiteListener.accept(header.siteId());
+                }
+              }
+              if (held.awaitedWrite() != null) {
+                stores.awaited.awaitWrite(held.batch().hash(), held.awaitedWrite());
+              }
+            });
+    if (!heldBatches.isEmpty()) {
+      PendingUpdates.linkInserts(stores.database, heldBatches::forEach);
+    }
+    return applicable;
   }
 
   /** Like {@link #selectApplicableBatches}, but only reports the batches that it would hold. */
@@ -91,12 +107,14 @@ final class MergeTransaction {
       boolean isFit = header.requiredVersion() <= catalog.getVersion();
       boolean isReady =
           isFit && !isBlocked && (!horizon.excludesBatch(batch) || isRestoredResidual(batch));
-      Timestamp awaitedTime = isReady ? dependencies.trySelectBatch(batch) : null;
-      if (isReady && awaitedTime == null) {
+      RequiredWrite awaitedWrite =
+          isReady ? dependencies.findAwaitedWrite(batch, rowWriteFinder.apply(batch)) : null;
+      if (isReady && awaitedWrite == null) {
+        dependencies.recordSelected(batch);
         applicable.add(batch);
         lastSelected.add(batch);
       } else {
-        holder.accept(new HeldBatch(batch, isBlocked, isFit, awaitedTime));
+        holder.accept(new HeldBatch(batch, isBlocked, isFit, awaitedWrite));
       }
     }
     return applicable;

@@ -5,14 +5,12 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.conflict.FoldedEdits;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.PageWriter;
 import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.page.file.PlanTooLargeException;
-import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.schema.definition.MaskedIndexes;
@@ -32,22 +30,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a replica's seals, merges and replays on the merge connection. Not thread-safe. */
 public final class Merger implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Merger.class);
-  private static final int MAX_REPLAY_BATCH_COUNT = 50_000;
-
-  /** A live edit waits for one step of a replay. */
-  private static final long MAX_REPLAY_EDIT_COUNT = 500_000;
-
   private static final int EDITS_PER_FRAME = 3;
 
   private final MergeStores stores;
@@ -62,36 +55,66 @@ public final class Merger implements AutoCloseable {
 
   private int liveSchemaVersion;
 
-  /** Whether the running replay has found that a batch must await a write. */
-  private boolean hasBlockedBatch;
+  private final RowEventIndex heldIndex = new RowEventIndex();
 
   /**
    * Batches to merge, each site's in chain order.
    *
    * @param streamOffsets the applied vector once all of them are applied or held
-   * @param isReplay whether they come from the quarantine
+   * @param planner null unless they come from the quarantine
    */
   private record Request(
-      List<Batch> batches, MergeStart mergeStart, Map<Long, Long> streamOffsets, boolean isReplay) {
+      List<Batch> batches,
+      MergeStart mergeStart,
+      Map<Long, Long> streamOffsets,
+      RowDependencies rows,
+      @Nullable ReplayPlanner planner) {
+    boolean isReplay() {
+      return planner != null;
+    }
+
     /**
-     * Passes consecutive parts, whose sizes {@code sizer} chooses. The last one has the offsets.
+     * Passes consecutive parts, whose sizes {@code sizer} chooses as far as no {@link BatchGroup}
+     * is split. The last one has the offsets.
      */
     void forEachPart(ToIntFunction<List<Batch>> sizer, Consumer<Request> consumer) {
       int start = 0;
       do {
-        int end = start + sizer.applyAsInt(batches.subList(start, batches.size()));
+        int end = alignEnd(start, start + sizer.applyAsInt(batches.subList(start, batches.size())));
         consumer.accept(
             new Request(
                 batches.subList(start, end),
                 mergeStart,
                 end == batches.size() ? streamOffsets : Map.of(),
-                isReplay));
+                rows,
+                planner));
         start = end;
       } while (start < batches.size());
     }
 
+    boolean canSplit() {
+      return alignEnd(0, (batches.size() + 1) / 2) < batches.size();
+    }
+
     void forEachHalf(Consumer<Request> consumer) {
       forEachPart(remaining -> Math.min(remaining.size(), (batches.size() + 1) / 2), consumer);
+    }
+
+    /** Returns the last end of a group after {@code start} up to {@code end}, or else the next. */
+    private int alignEnd(int start, int end) {
+      if (planner == null) {
+        return end;
+      }
+      Set<Hash> groupedHashes = planner.getGroupedHashes();
+      int alignedEnd = batches.size();
+      for (int index = start;
+          index < batches.size() && (index < end || alignedEnd > index);
+          index++) {
+        if (!groupedHashes.contains(batches.get(index).hash())) {
+          alignedEnd = index + 1;
+        }
+      }
+      return alignedEnd;
     }
   }
 
@@ -151,21 +174,57 @@ public final class Merger implements AutoCloseable {
   public MergeResult mergeBatches(
       List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
     FoldedEdits.recordBranches(stores.database, stores.siteId, batches);
-    return mergeInOrder(new Request(sortChains(batches), start, streamOffsets, false));
+    List<Batch> chains = sortChains(batches);
+    RowDependencies rows = new RowDependencies(stores, heldIndex, hash -> false);
+    // A batch is later than those that its author had merged.
+    List<Batch> ordered =
+        stores.database.callInSnapshot(() -> rows.examineBatches(chains))
+            ? sortChains(
+                batches.stream()
+                    .sorted(Comparator.comparingLong(batch -> batch.header().maxClock()))
+                    .toList())
+            : chains;
+    return mergeInOrder(new Request(ordered, start, streamOffsets, rows, null));
   }
 
   public MergeResult replayBatches() {
-    MergeResult result;
-    do {
-      hasBlockedBatch = false;
+    List<Hash> changedHashes =
+        stores.database.callInSnapshot(() -> RowDependencies.listChangedAwaitingHashes(stores));
+    if (!changedHashes.isEmpty()) {
+      runBookkeeping(() -> changedHashes.forEach(stores.awaited::unblockBatch));
+    }
+    while (true) {
       MergeStart start = MergeStart.readState(stores.database);
-      List<Batch> batches = stores.database.callInSnapshot(this::selectReplayBatches);
-      result =
-          batches.isEmpty()
+      ReplayPlanner planner = stores.database.callInSnapshot(this::planReplay);
+      if (planner.hasObstacles()) {
+        runBookkeeping(planner::recordObstacles);
+      }
+      MergeResult result =
+          planner.getBatches().isEmpty()
               ? new MergeResult()
-              : mergeInOrder(new Request(batches, start, Map.of(), true));
-    } while (hasBlockedBatch && !result.hasProgress());
-    return result;
+              : mergeInOrder(
+                  new Request(
+                      planner.getBatches(),
+                      start,
+                      Map.of(),
+                      planner.getRowDependencies(),
+                      planner));
+      if (result.hasProgress() || !planner.hasObstacles()) {
+        if (stores.held.isEmpty()) {
+          heldIndex.clearIndex();
+        }
+        return result;
+      }
+    }
+  }
+
+  private void runBookkeeping(Runnable work) {
+    stores.connection.callInTransaction(
+        false,
+        () -> {
+          work.run();
+          return true;
+        });
   }
 
   public boolean compactRowClocks() {
@@ -235,11 +294,11 @@ public final class Merger implements AutoCloseable {
               ? request.batches()
               : stores.database.callInSnapshot(
                   () ->
-                      new MergeTransaction(stores)
+                      createTransaction(request)
                           .previewSelection(request.batches(), inapplicable::add));
       if (!inapplicable.isEmpty()) {
         mergeWithSql(
-            new Request(inapplicable, request.mergeStart(), Map.of(), false),
+            new Request(inapplicable, request.mergeStart(), Map.of(), request.rows(), null),
             "the edits cannot apply yet",
             result);
       }
@@ -259,7 +318,7 @@ public final class Merger implements AutoCloseable {
     } catch (SynclineException e) {
       boolean canSplit =
           (e instanceof PlanTooLargeException || e instanceof PlanMemory.TooManyRowsException)
-              && request.batches().size() > 1;
+              && request.canSplit();
       if (canSplit || (!(e instanceof PageWriteAbortedException) && !isCausedByBatch(e))) {
         throw e;
       }
@@ -275,7 +334,7 @@ public final class Merger implements AutoCloseable {
         callInTransaction(
             request,
             () -> {
-              MergeTransaction preparation = new MergeTransaction(stores);
+              MergeTransaction preparation = createTransaction(request);
               boolean isPreviewValid =
                   !request.isReplay()
                       && preview.changeToken().equals(stores.connection.readChangeToken());
@@ -290,7 +349,7 @@ public final class Merger implements AutoCloseable {
     if (batches.isEmpty()) {
       return runTransaction(request, transaction -> {});
     }
-    MergeTransaction transaction = new MergeTransaction(stores);
+    MergeTransaction transaction = createTransaction(request);
     transaction.checkSchemaHashes(batches);
     Runnable bookkeeping =
         () -> {
@@ -305,55 +364,28 @@ public final class Merger implements AutoCloseable {
     return transaction.getResult();
   }
 
-  /** Below the horizon, a later held batch can hide the timestamp that an earlier one loses to. */
-  private boolean isIndivisible(Request request) {
-    return request.isReplay()
-        && request.batches().stream().anyMatch(Horizon.readHorizon(stores.database)::excludesBatch);
+  private MergeTransaction createTransaction(Request request) {
+    return new MergeTransaction(stores, request.rows()::listRequiredWrites);
   }
 
   private void mergeWithSql(Request request, String reason, MergeResult result) {
-    request.forEachPart(
-        isIndivisible(request) ? List::size : sizer::countFittingBatches,
-        part -> mergeOrSplit(part, reason, result));
+    request.forEachPart(sizer::countFittingBatches, part -> mergeOrSplit(part, reason, result));
   }
 
-  /** Takes each site's batches in chain order, and the sites by timestamp. */
-  private List<Batch> selectReplayBatches() {
-    int schemaVersion = trackSchemaVersion();
-    PriorityQueue<Batch> heads =
-        new PriorityQueue<>(
-            Comparator.<Batch, Boolean>comparing(
-                    batch -> !liveSiteIds.contains(batch.header().siteId()))
-                .thenComparingLong(batch -> batch.header().maxClock())
-                .thenComparing(Batch::hash));
-    heads.addAll(stores.held.listReadyBatches(schemaVersion));
-    List<Batch> batches = new ArrayList<>();
-    long remainingEditCount = Math.min(MAX_REPLAY_EDIT_COUNT, getMaxEditCount());
-    Set<Hash> selectedHashes = new HashSet<>();
-    while (!heads.isEmpty() && batches.size() < MAX_REPLAY_BATCH_COUNT) {
-      Batch batch = heads.remove();
-      if (!selectedHashes.add(batch.hash())) {
-        continue;
-      }
-      remainingEditCount -= batch.header().editCount();
-      if (remainingEditCount < 0 && !batches.isEmpty()) {
-        break;
-      }
-      batches.add(batch);
-      heads.addAll(stores.held.listSuccessors(batch, schemaVersion));
-      heads.addAll(stores.awaited.listDependents(batch, schemaVersion));
-    }
-    return batches;
+  private ReplayPlanner planReplay() {
+    trackSchemaVersion();
+    ReplayPlanner planner = new ReplayPlanner(stores, selector, heldIndex, liveSiteIds);
+    planner.planStep();
+    return planner;
   }
 
   /** What arrived before the last migration is backlog, not live. */
-  private int trackSchemaVersion() {
+  private void trackSchemaVersion() {
     int schemaVersion = stores.schema.getVersion();
     if (schemaVersion != liveSchemaVersion) {
       liveSchemaVersion = schemaVersion;
       liveSiteIds.clear();
     }
-    return schemaVersion;
   }
 
   /**
@@ -367,7 +399,7 @@ public final class Merger implements AutoCloseable {
     } catch (SynclineException e) {
       if (!isCausedByBatch(e) || batches.isEmpty()) {
         throw e;
-      } else if (batches.size() == 1) {
+      } else if (!request.canSplit()) {
         if (tryMergeWithDeferredChecks(request, reason, e, result)) {
           return;
         }
@@ -464,21 +496,19 @@ public final class Merger implements AutoCloseable {
   /** Another process may have replayed a batch, and a predecessor may have failed since. */
   private List<Batch> selectStillHeld(Request request) {
     WriteDependencies dependencies = new WriteDependencies(stores);
-    boolean isIndivisible = isIndivisible(request);
+    BatchGroup group = new BatchGroup(dependencies);
+    boolean isGroupSplit = Objects.requireNonNull(request.planner()).isGroupSplit();
     Set<Hash> selectedHashes = new HashSet<>();
     List<Batch> selected = new ArrayList<>();
     for (Batch batch : request.batches()) {
       if (stores.held.isHeldWithHistory(batch.hash())
           && (selectedHashes.contains(batch.header().predecessor())
-              || stores.applied.isPredecessorApplied(batch.header()))) {
-        // HistoryRestoration assumes that every chained batch applies with the late ones.
-        Timestamp awaitedTime = isIndivisible ? null : dependencies.trySelectBatch(batch);
-        if (awaitedTime != null) {
-          stores.awaited.awaitWrite(batch.hash(), awaitedTime);
-          hasBlockedBatch = true;
-          continue;
-        }
-        selected.add(batch);
+              || stores.applied.isPredecessorApplied(batch.header()))
+          && dependencies.findAwaitedWrite(batch, request.rows().listRequiredWrites(batch))
+              == null) {
+        selected.addAll(
+            group.addBatch(
+                batch, isGroupSplit ? Map.of() : stores.held.getRequiredClocks(batch.hash())));
         selectedHashes.add(batch.hash());
       }
     }
@@ -489,7 +519,7 @@ public final class Merger implements AutoCloseable {
     return callInTransaction(
         request,
         () -> {
-          MergeTransaction transaction = new MergeTransaction(stores);
+          MergeTransaction transaction = createTransaction(request);
           work.accept(transaction);
           stores.applied.advanceVector(request.streamOffsets());
           return transaction.getResult();

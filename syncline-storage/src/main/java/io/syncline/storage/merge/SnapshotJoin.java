@@ -12,6 +12,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
@@ -298,6 +299,7 @@ final class SnapshotJoin {
     new UnverifiedBatches(stores.database).copyFrom(snapshot, catalog);
     stores.advanceClock(Merger.readMaxClock(snapshot));
     mergeQuarantines();
+    PendingUpdates.linkInserts(stores.database, stores.held::forEachBatch);
   }
 
   private void mergeQuarantines() {

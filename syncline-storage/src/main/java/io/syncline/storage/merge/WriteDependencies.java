@@ -3,37 +3,61 @@ package io.syncline.storage.merge;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.row.Timestamp;
+import io.syncline.storage.batch.RequiredWrite;
 import io.syncline.storage.batch.SealedBatches;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks, while one transaction selects its batches, the batches on other branches of their
- * authors' chains that must apply first.
+ * Tracks, while one transaction selects its batches, the writes that must apply first besides their
+ * predecessors: those on other branches of their authors' chains, and those of {@link
+ * RowDependencies}.
  */
 final class WriteDependencies {
   private final MergeStores stores;
   private final Map<Integer, NavigableSet<Long>> selectedClocks = new HashMap<>();
 
+  private final Map<Integer, Long> maxClocks = new HashMap<>();
+
   WriteDependencies(MergeStores stores) {
     this.stores = stores;
   }
 
-  /** Returns a write that {@code batch} must await, or null after recording it as selected. */
-  @Nullable Timestamp trySelectBatch(Batch batch) {
+  /** Returns a write that {@code batch} must await, or null if it can be selected. */
+  @Nullable RequiredWrite findAwaitedWrite(Batch batch, List<RequiredWrite> rowWrites) {
     BatchHeader header = batch.header();
+    List<RequiredWrite> writes = new ArrayList<>(rowWrites);
+    writes.removeIf(write -> isClockReached(write.time().siteId(), write.time().clock()));
     long forkClock = header.getPredecessorHead().getForkClock();
-    if (forkClock != 0 && isForkMissing(header.siteId(), forkClock) && !isSealedLocally(batch)) {
-      Timestamp forkTime = new Timestamp(forkClock, header.siteId());
-      if (!stores.awaited.isWriteAbandoned(batch, forkTime)) {
-        return forkTime;
-      }
+    if (forkClock != 0 && isForkMissing(header.siteId(), forkClock)) {
+      writes.add(0, new RequiredWrite(new Timestamp(forkClock, header.siteId()), null));
     }
+    return writes.isEmpty() || isSealedLocally(batch)
+        ? null
+        : writes.stream()
+            .filter(write -> !stores.awaited.isWriteAbandoned(batch, write.time()))
+            .findFirst()
+            .orElse(null);
+  }
+
+  void recordSelected(Batch batch) {
+    BatchHeader header = batch.header();
     getSelectedClocks(header.siteId()).add(header.maxClock());
-    return null;
+    maxClocks.put(header.siteId(), Math.max(getMaxClock(header.siteId()), header.maxClock()));
+  }
+
+  /** Returns the greatest clock of the applied and the selected batches of {@code siteId}. */
+  long getMaxClock(int siteId) {
+    return maxClocks.computeIfAbsent(siteId, stores.applied::getMaxClock);
+  }
+
+  boolean isClockReached(int siteId, long clock) {
+    return clock <= getMaxClock(siteId);
   }
 
   private boolean isForkMissing(int authorId, long forkClock) {

@@ -30,7 +30,7 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
   private final int siteId;
   private final boolean shortensRecords;
 
-  /** The rows that are shadowed or have a listed conflict. */
+  /** The rows that are shadowed, have a listed conflict, or await a revoked depot's INSERT. */
   private final Set<RowKey> protectedKeys;
 
   /** The sources and targets of the transforms that a batch inside the horizon can precede. */
@@ -52,7 +52,8 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
     protectedKeys =
         new HashSet<>(
             database.queryList(
-                "SELECT row_key FROM main._syncline_shadowed WHERE table_id = ?1 UNION SELECT row_key FROM main._syncline_conflict WHERE table_id = ?1 AND kind != 'tracked'",
+                "SELECT row_key FROM main._syncline_shadowed WHERE table_id = ?1 UNION SELECT row_key FROM main._syncline_conflict WHERE table_id = ?1 AND kind != 'tracked'"
+                    + " UNION SELECT row_key FROM main._syncline_pending_update WHERE table_id = ?1 AND insert_hash IN (SELECT hash FROM main._syncline_unverified)",
                 row -> RowKey.fromBytes(row.getBytes(0)),
                 table.getId()));
     for (Column target : table.getColumns()) {

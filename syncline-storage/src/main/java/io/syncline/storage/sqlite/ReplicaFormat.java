@@ -8,7 +8,7 @@ public final class ReplicaFormat {
   public static final int VERSION = 3;
 
   /** Counts the additions since version 2. */
-  private static final int REVISION = 4;
+  private static final int REVISION = 5;
 
   private ReplicaFormat() {}
 

@@ -15,6 +15,7 @@ import io.syncline.storage.sqlite.Metadata;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.control.SnapshotExchange;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.integrity.HistoryFetcher;
 import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
@@ -111,6 +112,7 @@ final class ReplicaRebuild {
     return services
         .getClockRecorder()
         .recordAcceptance(agreement)
+        .thenCompose(unused -> applyLateMigrations(agreement))
         .thenCompose(unused -> services.getReplica().submit(this::isRemovalDue))
         .thenCompose(
             isDue ->
@@ -120,6 +122,16 @@ final class ReplicaRebuild {
         .thenCompose(unused -> replaceReplica(agreement, progress, listener))
         .handle((unused, failure) -> recordOutcome(failure, agreement.link().getPeer().siteId()))
         .thenAccept(unused -> {});
+  }
+
+  /** Lets a migration before the horizon show with its rows, if a depot can send their clocks. */
+  private CompletableFuture<?> applyLateMigrations(OutboundHandshake.Agreement agreement) {
+    HistoryFetcher fetcher = new HistoryFetcher(services, agreement.address());
+    return services
+        .getReplica()
+        .execute(services.getSite()::applyMigrations)
+        .thenCompose(unused -> fetcher.applyLateMigrations())
+        .whenComplete((unused, failure) -> fetcher.close());
   }
 
   private boolean isRemovalDue(Replica replica) {
@@ -223,6 +235,7 @@ final class ReplicaRebuild {
     return services
         .getClockRecorder()
         .recordAcceptance(agreement)
+        .thenCompose(unused -> applyLateMigrations(agreement))
         .thenCompose(
             unused -> services.getReplica().execute(replica -> prepareReplica(replica, agreement)))
         .thenCompose(

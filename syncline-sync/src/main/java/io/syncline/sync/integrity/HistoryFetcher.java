@@ -34,6 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class HistoryFetcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryFetcher.class);
   private static final int MAX_SOURCE_COUNT = 4;
+
+  /** How often the same batches can be restored from one source without applying. */
+  private static final int MAX_REPEAT_COUNT = 3;
+
   private static final int RETRIES_PER_HEARTBEAT = 4;
   private static final int MAX_RETRY_COUNT = 10 * RETRIES_PER_HEARTBEAT;
   private static final int FAILURE_DELAY_HEARTBEAT_COUNT = 10;
@@ -52,6 +56,8 @@ public final class HistoryFetcher {
 
   private Optional<String> problem = Optional.empty();
   private int skippedHeartbeatCount;
+  private Set<Hash> remainingHashes = Set.of();
+  private int repeatCount;
   private boolean isClosed;
   private boolean isMigrationOnly;
 
@@ -207,6 +213,13 @@ public final class HistoryFetcher {
   /** On a live connection, the next heartbeat takes the batches that have arrived meanwhile. */
   private CompletableFuture<Boolean> restoreRemainingBatches(
       ComparisonConnection source, Set<Hash> hashes) {
+    // A replay undoes the restoration of a batch whose required write this source cannot unblock.
+    repeatCount = hashes.equals(remainingHashes) && !hashes.isEmpty() ? repeatCount + 1 : 0;
+    remainingHashes = hashes;
+    if (repeatCount >= MAX_REPEAT_COUNT) {
+      repeatCount = 0;
+      throw new PostponedException("it has later writes of their rows that this site still holds");
+    }
     return containsInitialBatch(hashes)
             || ((isMigrationOnly || pullRestarter != null) && !hashes.isEmpty())
         ? restoreBatches(source)

@@ -1,0 +1,11 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.row.Timestamp;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write outside a batch's chain that must apply before the batch.
+ *
+ * @param row the row that the write supplies; null for a write on a fork of the author's chain
+ */
+public record RequiredWrite(Timestamp time, @Nullable MissingRow row) {}

@@ -1,0 +1,159 @@
+package io.syncline.storage.merge;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.Section;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.integrity.RowReference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Indexes the rows that unapplied batches insert or delete, in 8 bytes each. A hash collision only
+ * holds an update of an absent row for longer. Rows beyond a 16th of the heap are omitted.
+ */
+final class RowEventIndex {
+  private static final long MAX_ENTRY_COUNT =
+      Math.min(1 << 26, Runtime.getRuntime().maxMemory() / 16 / Long.BYTES);
+
+  /** The heap that a batch takes in the index, in entries. */
+  private static final long ENTRIES_PER_BATCH = 20;
+
+  private static final long INDEX_MASK = (1 << 22) - 1;
+  private static final long DELETE_BIT = 1 << 22;
+
+  private final List<IndexedBatch> batches = new ArrayList<>();
+  private final Map<Hash, Integer> indexesByHash = new HashMap<>();
+  private final BitSet unappliedIndexes = new BitSet();
+
+  /** Sorted. Each has the hash of a row, {@link #DELETE_BIT} and the index of its batch. */
+  private long[] entries = new long[16];
+
+  private int entryCount;
+
+  private record IndexedBatch(Hash hash, Timestamp endTime) {}
+
+  void addBatches(List<Batch> newBatches) {
+    newBatches.forEach(this::addBatch);
+    Arrays.sort(entries, 0, entryCount);
+  }
+
+  /** Makes the index describe {@code held}, decoding only the batches that it lacks. */
+  void refreshIndex(HeldBatches held) {
+    unappliedIndexes.clear();
+    held.forEachHash(
+        MAX_ENTRY_COUNT / ENTRIES_PER_BATCH,
+        hash -> {
+          Integer index = indexesByHash.get(hash);
+          if (index != null) {
+            unappliedIndexes.set(index);
+          }
+        });
+    if (unappliedIndexes.cardinality() * 4 < batches.size()) {
+      clearIndex();
+    }
+    held.forEachHash(
+        MAX_ENTRY_COUNT / ENTRIES_PER_BATCH,
+        hash -> {
+          if (hasCapacity() && !indexesByHash.containsKey(hash)) {
+            held.findBatch(hash).ifPresent(this::addBatch);
+          }
+        });
+    Arrays.sort(entries, 0, entryCount);
+  }
+
+  void clearIndex() {
+    batches.clear();
+    indexesByHash.clear();
+    unappliedIndexes.clear();
+    entries = new long[16];
+    entryCount = 0;
+  }
+
+  /** Returns the end of the latest batch before {@code beforeClock} that inserts the row. */
+  @Nullable Timestamp findInsert(long rowHash, long beforeClock) {
+    return findEvent(toPrefix(rowHash), beforeClock, hash -> true);
+  }
+
+  /** Like {@link #findInsert} for a DELETE, among the batches that satisfy {@code isIncluded}. */
+  @Nullable Timestamp findDelete(long rowHash, long beforeClock, Predicate<Hash> isIncluded) {
+    return findEvent(toPrefix(rowHash) | DELETE_BIT, beforeClock, isIncluded);
+  }
+
+  /** Stops at a failure for which the merge holds {@code batch} as {@code apply_error}. */
+  static void forEachReadableRow(Batch batch, BiConsumer<Integer, RowState> consumer) {
+    try {
+      batch.forEachChunk(
+          chunk -> {
+            for (Section section : chunk.decodeSections()) {
+              section.forEachRowWithSeenInsert(row -> consumer.accept(section.getTableId(), row));
+            }
+          });
+    } catch (SynclineException e) {
+      if (!Merger.isCausedByBatch(e)) {
+        throw e;
+      }
+    }
+  }
+
+  static long hashRow(int tableId, RowState row) {
+    return new RowReference(tableId, row.key()).computeHash();
+  }
+
+  private @Nullable Timestamp findEvent(long prefix, long beforeClock, Predicate<Hash> isIncluded) {
+    Timestamp latestTime = null;
+    for (int index = -Arrays.binarySearch(entries, 0, entryCount, prefix | INDEX_MASK) - 2;
+        index >= 0 && (entries[index] & ~INDEX_MASK) == prefix;
+        index--) {
+      int batchIndex = (int) (entries[index] & INDEX_MASK);
+      IndexedBatch batch = batches.get(batchIndex);
+      if (unappliedIndexes.get(batchIndex)
+          && batch.endTime.clock() < beforeClock
+          && batch.endTime.isAfter(latestTime)
+          && isIncluded.test(batch.hash)) {
+        latestTime = batch.endTime;
+      }
+    }
+    return latestTime;
+  }
+
+  private boolean hasCapacity() {
+    return entryCount + batches.size() * ENTRIES_PER_BATCH < MAX_ENTRY_COUNT;
+  }
+
+  private void addBatch(Batch batch) {
+    int index = batches.size();
+    if (!hasCapacity() || indexesByHash.putIfAbsent(batch.hash(), index) != null) {
+      return;
+    }
+    batches.add(
+        new IndexedBatch(
+            batch.hash(), new Timestamp(batch.header().maxClock(), batch.header().siteId())));
+    unappliedIndexes.set(index);
+    forEachReadableRow(
+        batch,
+        (tableId, row) -> {
+          if ((row.isVisible() || row.deleteTime() != null) && hasCapacity()) {
+            if (entryCount == entries.length) {
+              entries = Arrays.copyOf(entries, (int) Math.min(MAX_ENTRY_COUNT, 2L * entryCount));
+            }
+            entries[entryCount++] =
+                toPrefix(hashRow(tableId, row)) | (row.isVisible() ? 0 : DELETE_BIT) | index;
+          }
+        });
+  }
+
+  private static long toPrefix(long rowHash) {
+    return rowHash & ~(DELETE_BIT | INDEX_MASK);
+  }
+}
