@@ -1,4 +1,4 @@
-"""Clocks and a TCP proxy for scenarios that span days. The host's clock never changes."""
+"""Clocks, shared steps and a TCP proxy for scenarios that span days. The host's clock never changes."""
 
 import contextlib
 import json
@@ -14,7 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import HEADQUARTERS, Fleet, SetupError, get_skewed_environment, wait_until
+from fleet import HEADQUARTERS, Fleet, SetupError, check_equal, get_skewed_environment, wait_until
 
 MINUTE_S = 60
 HOUR_S = 3600
@@ -164,6 +164,69 @@ def create_backlog(clocks: FaketimeClocks, site: str) -> None:
             f"{site} pushes its edit",
         )
     stop_server(fleet, site)
+
+
+def set_fast_clock(clocks: MachineClocks, site: str, boots_with_error: bool) -> None:
+    if boots_with_error:
+        clocks.reboot_machine(site)
+    clocks.set_clock_error(site, 2 * HOUR_S)
+
+
+def slew_fast_clock(fleet: Fleet, is_control: bool, boots_with_error: bool) -> None:
+    clocks = MachineClocks(fleet)
+    fleet.start_headquarters(JOB_SCHEMA_SQL)
+    fleet.add_devices("tablet", "laptop")
+    fleet.sync_all()
+    set_fast_clock(clocks, "tablet", boots_with_error)
+    clocks.execute_sql("tablet", "UPDATE job SET note = 'earlier, fast clock' WHERE id = 1")
+    run_sync(fleet, "tablet", expected_code=3)
+    clocks.advance_time(HOUR_S)
+    clocks.execute_sql("laptop", "UPDATE job SET note = 'later' WHERE id = 1")
+
+    clocks.advance_time(DAY_S)  # At chrony's default maxslewrate of 1/12, two hours take one day.
+    if is_control:
+        clocks.set_clock_error("tablet", 0)
+    else:
+        clocks.slew_clock("tablet", -2 * HOUR_S)  # The trigger.
+    fleet.sync_all()
+    check_equal(
+        fleet.query_rows("laptop", NOTE_SQL),
+        [("later",)],
+        f"note (restampings={fleet.get_status('tablet')['restampings']})",
+    )
+
+
+def recover_old_snapshot(fleet: Fleet, is_control: bool, boots_with_error: bool, corrects_clock: bool = False) -> None:
+    """With `corrects_clock`, the user corrects the clock and writes the snapshot again."""
+    clocks = MachineClocks(fleet)
+    fleet.start_headquarters(JOB_SCHEMA_SQL)
+    fleet.add_devices("a", "b")
+    fleet.sync_all()
+    stop_server(fleet, "hq")
+    set_fast_clock(clocks, "a", boots_with_error)
+    fleet.run_command("sql", "a", "UPDATE job SET note = 'earlier, fast clock' WHERE id = 1")
+    fleet.run_command("sql", "a", "UPDATE job SET note = 'only a' WHERE id = 2; INSERT INTO job VALUES (3, 'only a')")
+    fleet.run_command("snapshot", "a", fleet.root / "a.snapshot", expected_code=None)
+    clocks.advance_time(10 * MINUTE_S)
+    clocks.execute_sql("b", "UPDATE job SET note = 'later' WHERE id = 1")
+    if not is_control:
+        clocks.advance_time(3 * HOUR_S)  # The trigger.
+    if corrects_clock:
+        clocks.set_clock_error("a", 0)
+        fleet.run_command("snapshot", "a", fleet.root / "corrected.snapshot")
+        (fleet.root / "corrected.snapshot").replace(fleet.root / "a.snapshot")
+    fleet.run_command("recover", "hq", fleet.root / "a.snapshot", expected_code=None)  # A refusal loses nothing.
+    fleet.start_server("hq")
+    run_sync(fleet, "a", expected_code=0 if corrects_clock else 3)
+    clocks.set_clock_error("a", 0)
+    fleet.sync_all()
+    fleet.add_devices("c")
+    fleet.sync_all()
+    fleet.check_all_devices("SELECT note FROM job", [("later",), ("only a",), ("only a",)])
+    for site in "a", "b", "c":
+        fleet.run_command("digest", site, "--depot", fleet.addresses["hq"])
+        check_equal(run_sync(fleet, site)["stderr"], "", f"warnings of {site}")
+    check_equal(fleet.query_rows("a", "SELECT row_key FROM syncline_conflicts"), [(1,)], "conflicts of a")
 
 
 class Proxy:

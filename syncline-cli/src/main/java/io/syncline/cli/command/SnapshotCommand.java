@@ -10,6 +10,7 @@ import io.syncline.sync.site.Site;
 import io.syncline.sync.site.SnapshotFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -30,6 +31,10 @@ final class SnapshotCommand extends SiteCommand {
       SnapshotFile.exportWithUnsentEdits(site, file);
       printWarning(
           "no depot is reachable, so the file has unsent edits; 'recover' accepts it, and 'join' does not");
+      printWarning(
+          "no depot has checked this site's clock, which reads "
+              + Instant.ofEpochMilli(site.getClock().getEpochMillis())
+              + "; if that is wrong, correct it and write the snapshot again, or those edits can win conflicts by the error");
     } else {
       SnapshotFile.exportSnapshot(site, file, () -> downloadSnapshot(getContext(), site));
     }

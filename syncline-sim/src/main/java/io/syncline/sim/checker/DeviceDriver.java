@@ -361,9 +361,16 @@ final class DeviceDriver implements SiteDriver {
     int exitCode = site.runner().startCommand(clockOffset, arguments).waitFor();
     long machineOffsetMillis =
         Math.min(initialOffsetMillis, site.timeline().measureClockOffsetMillis());
+    // Other processes, whose rounds are not recorded, also measure an error of the machine's clock.
+    long maxRoundTripMillis =
+        clockOffset.isZero() ? Long.MAX_VALUE : site.timeline().getTimeMillis() - startMillis;
     site.log()
         .appendEvent(
-            new Round(startMillis, exitCode, clockOffset.toMillis() + machineOffsetMillis));
+            new Round(
+                startMillis,
+                exitCode,
+                clockOffset.toMillis() + machineOffsetMillis,
+                maxRoundTripMillis));
     if (exitCode == 0) {
       roundDurationMillis = Math.max(1, site.timeline().getTimeMillis() - startMillis);
     }

@@ -49,8 +49,14 @@ sealed interface Event {
   /** The commit returned. */
   record Committed(int sequence, long timeMillis) implements Event {}
 
-  /** A {@code sync} command ended. */
-  record Round(long timeMillis, int exitCode, long clockOffsetMillis) implements Event {}
+  /**
+   * A {@code sync} command ended.
+   *
+   * @param maxRoundTripMillis bounds the round trip of each clock check at {@code
+   *     clockOffsetMillis}
+   */
+  record Round(long timeMillis, int exitCode, long clockOffsetMillis, long maxRoundTripMillis)
+      implements Event {}
 
   /**
    * A site's whole contents and quarantine, after the faults have stopped.

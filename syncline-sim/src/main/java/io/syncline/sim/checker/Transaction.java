@@ -6,12 +6,11 @@ import io.syncline.sim.checker.Event.Prepared;
 import io.syncline.sim.checker.Event.Round;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A committed transaction, with what the promises say about its timestamps.
@@ -51,7 +50,7 @@ record Transaction(
   static List<Transaction> listCommitted(int author, List<Event> events) {
     NavigableMap<Integer, Prepared> attempts = new TreeMap<>();
     Map<Integer, Long> commitTimes = new HashMap<>();
-    Set<Integer> measuredSequences = new HashSet<>();
+    Map<Integer, Long> roundTripMillisBySequence = new HashMap<>();
     int firstUnrefusedSequence = Integer.MAX_VALUE;
     int firstUnboundedSequence = Integer.MAX_VALUE;
     boolean isRefused = false;
@@ -73,7 +72,10 @@ record Transaction(
           && Math.abs(round.clockOffsetMillis()) > MAX_CLOCK_SKEW_MILLIS) {
         attempts.descendingMap().values().stream()
             .takeWhile(prepared -> Math.abs(prepared.clockOffsetMillis()) > MAX_CLOCK_SKEW_MILLIS)
-            .forEach(prepared -> measuredSequences.add(prepared.sequence()));
+            .forEach(
+                prepared ->
+                    roundTripMillisBySequence.merge(
+                        prepared.sequence(), round.maxRoundTripMillis(), Math::max));
         firstUnrefusedSequence = Integer.MAX_VALUE;
         isRefused = true;
       }
@@ -90,7 +92,7 @@ record Transaction(
               prepared.read().sequences(),
               prepared.edits(),
               prepared.read().timeMillis()
-                  - computeMaxLossMillis(prepared, measuredSequences.contains(sequence)),
+                  - computeMaxLossMillis(prepared, roundTripMillisBySequence.get(sequence)),
               sequence >= firstUnboundedSequence
                   ? unboundedMillis
                   : commitTimes.getOrDefault(sequence, unboundedMillis)));
@@ -99,10 +101,10 @@ record Transaction(
   }
 
   /** Returns how far before its true time a transaction may be stamped. */
-  private static long computeMaxLossMillis(Prepared prepared, boolean isErrorMeasured) {
+  private static long computeMaxLossMillis(Prepared prepared, @Nullable Long roundTripMillis) {
     long offsetMillis = prepared.clockOffsetMillis();
-    if (isErrorMeasured) {
-      return MAX_ROUND_TRIP_MILLIS;
+    if (roundTripMillis != null) {
+      return Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS);
     }
     return offsetMillis > MAX_CLOCK_SKEW_MILLIS ? MAX_ROUNDING_MILLIS : Math.max(0, -offsetMillis);
   }

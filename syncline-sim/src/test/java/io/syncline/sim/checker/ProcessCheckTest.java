@@ -260,7 +260,7 @@ class ProcessCheckTest {
             List.of(
                 new Prepared(1, emptyRead, edits, false, offsetMillis),
                 new Committed(1, 10),
-                new Round(20, HistoryVerifier.EXIT_CLOCK_SKEW, offsetMillis)))
+                new Round(20, HistoryVerifier.EXIT_CLOCK_SKEW, offsetMillis, 1000)))
         .forEach(model::addTransaction);
     model.addTransaction(new Transaction(1, 1, List.of(0, 0), edits, 1000, 1010));
 
@@ -285,7 +285,7 @@ class ProcessCheckTest {
             List.of(
                 new Prepared(1, read, edits, false, offsetMillis),
                 new Committed(1, 60_010),
-                new Round(60_020, HistoryVerifier.EXIT_CLOCK_SKEW, offsetMillis)))
+                new Round(60_020, HistoryVerifier.EXIT_CLOCK_SKEW, offsetMillis, 1000)))
         .forEach(model::addTransaction);
     model.addTransaction(new Transaction(1, 1, List.of(0, 0), edits, 1000, 1010));
 
@@ -378,7 +378,7 @@ class ProcessCheckTest {
 
   private static Event acceptRound(Event event) {
     return event instanceof Round round
-        ? new Round(round.timeMillis(), 0, round.clockOffsetMillis())
+        ? new Round(round.timeMillis(), 0, round.clockOffsetMillis(), round.maxRoundTripMillis())
         : event;
   }
 

@@ -132,7 +132,9 @@ public final class OutboxEditor {
     database.forEachRow(
         "SELECT sequence, operation FROM "
             + OutboxSql.TABLE
-            + " WHERE operation <> 0 ORDER BY sequence",
+            + " WHERE "
+            + RecordKind.KIND_SQL
+            + " <> 0 ORDER BY sequence",
         row -> {
           long sequence = row.getLong(0);
           RecordKind kind = RecordKind.fromOperation(row.getLong(1));

@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.clock.ClockEvent;
 import io.syncline.storage.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +29,43 @@ class RepeatedClockErrorTest extends RestampingTestBase {
     clock.setError(2 * HOUR);
     outbox.recordClockRefusal(2 * HOUR, true);
     clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  /** The readings equal those of an error of one hour and a second edit after 20 minutes. */
+  @Test
+  @ExpectedFailure("clock10")
+  void movesEditByUnmeasuredErrorThatIsCorrectedLate() {
+    clock.setError(2 * HOUR);
+    commitEdit();
+    clock.setError(0);
+    commitEditAfter(80 * MINUTE);
+
+    assertNoEditIsLate(sealEdits(), "unmeasured error");
+  }
+
+  /** The readings equal those of an edit that is made after the boot with the error. */
+  @Test
+  @ExpectedFailure("clock10")
+  void keepsTimeOfEditThatIsCopiedToFastMachine() {
+    commitEdit();
+    clock.setError(2 * HOUR);
+    rebootMachine();
+    outbox.recordClockRefusal(2 * HOUR, true);
+    clock.setError(0);
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  /** The readings equal those of a fast device that a correct depot refuses. */
+  @Test
+  @ExpectedFailure("clock26")
+  void keepsTimeOfEditAfterWrongRefusalThatIsNeverDisputed() {
+    commitEdit();
+    outbox.recordProvisionalRefusal(2 * HOUR, ClockEvent.Kind.UNDISPUTED_REFUSAL, null);
+    clock.advanceTime(DAY);
+    rebootMachine();
 
     assertThat(sealEdits()).isEqualTo(trueMillis);
   }

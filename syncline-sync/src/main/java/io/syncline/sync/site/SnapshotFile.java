@@ -89,6 +89,8 @@ public final class SnapshotFile {
       Path copyFile = scratch.path().resolve("copy.db");
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
       try (Replica replica = site.openReplica()) {
+        // With this sample, a later snapshot measures a correction of the clock.
+        replica.getOutbox().recordClockSample();
         DatabaseFiles.copyPages(replica.getDatabase(), copyFile);
         FileWarnings.expectEditsOfCopy(replica.getDatabase(), site.getClock().getEpochMillis());
         boolean clearsWallTimes = hasClockErrorEvidence(replica.getOutbox(), site.getClock());
