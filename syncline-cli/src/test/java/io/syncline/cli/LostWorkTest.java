@@ -68,6 +68,36 @@ class LostWorkTest {
   }
 
   @Test
+  void replaysExportWithoutTriggersOfMigrations() throws IOException {
+    fleet.publishMigration(
+        """
+     CREATE TABLE audit(id INTEGER PRIMARY KEY, state TEXT);
+     CREATE UNIQUE INDEX job_state ON job(state);
+     CREATE TRIGGER job_delete AFTER DELETE ON job BEGIN DELETE FROM audit; END;
+     CREATE TRIGGER job_insert AFTER INSERT ON job BEGIN INSERT INTO audit(state) VALUES (new.state); END""");
+    fleet.syncDevices("ana", "ben");
+    fleet.runCommand(
+        "sql",
+        "ben",
+        "CREATE TABLE local_seen(id); CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN INSERT INTO local_seen VALUES (new.id); END");
+    fleet.runCommand("sql", "ana", "REPLACE INTO job VALUES (2, 'new', 1); UPDATE job SET id = 3");
+    Path file = root.resolve("unsent.sql");
+    fleet.runCommand("export", "ana", file.toString());
+
+    fleet.runCommand(
+        "sql", "ben", "--", Files.readString(file) + "INSERT INTO job VALUES (4, 'later', 0)");
+
+    assertThat(fleet.queryValue("ben", "SELECT group_concat(state ORDER BY state) FROM audit"))
+        .isEqualTo("later,new");
+    assertThat(fleet.queryValue("ben", "SELECT group_concat(id) FROM local_seen"))
+        .isEqualTo("2,3,4");
+    fleet.syncDevices("ben");
+    TestFleet.waitUntil(
+        "headquarters has the rows",
+        () -> fleet.readDigest(HEADQUARTERS).equals(fleet.readDigest("ben")));
+  }
+
+  @Test
   void exportsEditsOfTheDirectoryThatARestoreReplaced() throws IOException {
     String backupFile = root.resolve("ana.backup").toString();
     fleet.runCommand("sql", "ana", "CREATE TABLE local_note AS SELECT 'saved' AS body");

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.core.DB;
 
 /**
  * The driver for {@code jdbc:syncline:DIR[?option=value&...]}, where DIR is a site's directory. The
@@ -33,6 +34,17 @@ public final class SynclineDriver implements Driver {
   /** Opens a connection with the default options, whose edits are timed by {@code clock}. */
   public static Connection openConnection(Path directory, Clock clock) throws SQLException {
     return SynclineConnection.open(ConnectionOptions.createDefault(directory), clock);
+  }
+
+  /** For the command line's replay of an export, on a result of {@link #openConnection}. */
+  public static void setMigrationTriggersEnabled(Connection connection, boolean isEnabled)
+      throws SQLException {
+    DB database = ((SynclineConnection) connection).getDatabase();
+    if (isEnabled) {
+      MigrationTriggers.enableTriggers(database);
+    } else {
+      MigrationTriggers.disableTriggers(database);
+    }
   }
 
   @Override

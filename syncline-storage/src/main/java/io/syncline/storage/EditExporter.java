@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +45,11 @@ public final class EditExporter {
   /** The start of every script. */
   public static final String FIRST_LINE = "-- Syncline export";
 
+  /** Makes {@code syncline sql} skip migrations' triggers in the transaction. SQLite ignores it. */
+  public static final String SKIP_TRIGGERS_SQL = "PRAGMA syncline_skip_migration_triggers";
+
+  private static final int MAX_DELAYED_EDIT_COUNT = 1_000;
+
   /** At three bytes per character, it stays below the limit of 1,000,000 bytes on a statement. */
   private static final int MAX_CONDITION_LENGTH = 300_000;
 
@@ -51,6 +57,11 @@ public final class EditExporter {
   private final PrintWriter output;
   private final Catalog catalog;
   private final SqlLiterals literals;
+
+  /** An unsealed write of a UNIQUE column, and the edits after it. */
+  private final List<TableEdit> delayedEdits = new ArrayList<>();
+
+  private final Map<Integer, List<Set<Integer>>> constraintsByTableId = new HashMap<>();
   private long editCount;
   private long lastEpochSecond = -1;
 
@@ -102,8 +113,9 @@ public final class EditExporter {
             """,
             FIRST_LINE, replica.getSiteId(), catalog.getVersion()));
     writeTriggerWarning();
-    // The edits include the effects of every foreign key action that ran for their author.
-    output.print("PRAGMA foreign_keys = OFF;\nBEGIN;\n");
+    // The edits include the effects of every trigger and foreign key action that ran for their
+    // author.
+    output.print("PRAGMA foreign_keys = OFF;\nBEGIN IMMEDIATE;\n" + SKIP_TRIGGERS_SQL + ";\n");
     SealedBatches sealed = replica.getSealedBatches();
     long afterSequence = includesUnreplicated ? sealed.getReplicatedSequence() : Long.MAX_VALUE;
     sealed.forEachUnconfirmedBatch(
@@ -116,9 +128,10 @@ public final class EditExporter {
       edits.forEachRemaining(
           edit -> {
             editCount++;
-            writeEdit(new TableEdit(catalog.getTable(edit.tableId()), edit.change()));
+            addUnsealedEdit(new TableEdit(catalog.getTable(edit.tableId()), edit.change()));
           });
     }
+    writeDelayedEdits();
     output.print("COMMIT;\nPRAGMA foreign_keys = ON;\n");
     return editCount;
   }
@@ -131,11 +144,43 @@ public final class EditExporter {
                 "SELECT name FROM sqlite_schema WHERE type = 'trigger'", row -> row.getString(0))) {
       if (!SqlText.isReservedName(name) && !SqlText.isLocalName(name)) {
         writeComment(
-            "Trigger "
-                + name
-                + " will run again. Remove the statements below that repeat its inserts.");
+            "Trigger " + name + " must not run again. Use 'syncline sql', which skips it.");
       }
     }
+  }
+
+  /**
+   * The outbox has the DELETEs of a REPLACE, and their cascades, after the write that needs them.
+   */
+  private void addUnsealedEdit(TableEdit edit) {
+    RowState change = edit.change;
+    boolean writesUniqueColumn =
+        constraintsByTableId
+            .computeIfAbsent(edit.table.getId(), id -> listUniqueColumnIds(edit.table))
+            .stream()
+            .flatMap(Set::stream)
+            .anyMatch(id -> change.findCell(id) != null);
+    if (writesUniqueColumn
+        || change.insertTime() != null
+        || delayedEdits.size() == MAX_DELAYED_EDIT_COUNT
+        || !change.cells().stream().allMatch(cell -> cell.requireValue().equals(Value.NULL))) {
+      writeDelayedEdits();
+    }
+    boolean isReplacedRow =
+        change.deleteTime() != null
+            && !delayedEdits.isEmpty()
+            && delayedEdits.get(0).table.getId() == edit.table.getId()
+            && !delayedEdits.get(0).change.key().equals(change.key());
+    if (writesUniqueColumn || (!delayedEdits.isEmpty() && !isReplacedRow)) {
+      delayedEdits.add(edit);
+    } else {
+      writeEdit(edit);
+    }
+  }
+
+  private void writeDelayedEdits() {
+    delayedEdits.forEach(this::writeEdit);
+    delayedEdits.clear();
   }
 
   /** A chunk has one folded edit per row, in key order. */

@@ -93,7 +93,7 @@ class EditExporterTest {
             "REPLACE INTO meter(id, slot) VALUES (?1, ?2);",
             "UPDATE meter SET note = ?2 WHERE id = ?1;",
             "DELETE FROM meter WHERE id = ?1 AND slot < ?2;");
-    for (int sequence = 1; sequence <= 40; sequence++) {
+    for (int sequence = 1; sequence <= 80; sequence++) {
       StringBuilder sql = new StringBuilder("BEGIN;");
       for (int index = 0; index < 25; index++) {
         sql.append(
@@ -102,9 +102,13 @@ class EditExporterTest {
                 .replace("?1", Integer.toString(random.nextInt(5)))
                 .replace("?2", Integer.toString(random.nextInt(7))));
       }
-      fleet.commitBatch(source, sql + "COMMIT");
+      fleet.executeSql(source, sql + "COMMIT");
+      if (sequence % 2 == 0) {
+        source.sealEdits();
+      }
 
       fleet.executeSql(target, exportEdits(false));
+      source.sealEdits();
 
       assertThat(target.computeDigest().hash()).isEqualTo(source.computeDigest().hash());
       source.getSealedBatches().recordReceipt(sequence, sequence, 7, sequence);

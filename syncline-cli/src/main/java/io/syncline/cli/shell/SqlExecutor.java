@@ -4,6 +4,8 @@ import io.syncline.cli.output.RowFormat;
 import io.syncline.cli.output.RowWriter;
 import io.syncline.core.SynclineException;
 import io.syncline.core.sql.StatementKind;
+import io.syncline.jdbc.SynclineDriver;
+import io.syncline.storage.EditExporter;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -27,6 +29,7 @@ public final class SqlExecutor {
   private final ConnectionFactory connectionFactory;
   private final PrintWriter output;
   private RowFormat format;
+  private boolean skipsTriggers;
   private volatile @Nullable Statement runningStatement;
 
   public SqlExecutor(
@@ -150,9 +153,27 @@ public final class SqlExecutor {
 
   private void executeStatement(ScriptStatement statement) {
     try {
-      executeSql(statement.sql());
+      if (statement.sql().equals(EditExporter.SKIP_TRIGGERS_SQL)) {
+        setSkipsTriggers(true);
+        return;
+      }
+      boolean staysSkipping = skipsTriggers && !statement.conflictsWithTransaction();
+      boolean hasSucceeded = false;
+      try {
+        executeSql(statement.sql());
+        hasSucceeded = true;
+      } finally {
+        setSkipsTriggers(staysSkipping && hasSucceeded);
+      }
     } catch (SQLException exception) {
       throw createFailure(statement, exception);
+    }
+  }
+
+  private void setSkipsTriggers(boolean skips) throws SQLException {
+    if (skips != skipsTriggers) {
+      skipsTriggers = skips;
+      SynclineDriver.setMigrationTriggersEnabled(connection, !skips);
     }
   }
 

@@ -4,7 +4,6 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.Differences;
-import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.integrity.HeldValues;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.UnsettledRows;
@@ -17,6 +16,7 @@ import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.PeriodicTask;
+import io.syncline.sync.site.SiteWarnings;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -269,10 +269,7 @@ public final class ContentComparer {
                                       new Differences(replica.getDatabase())
                                           .findProblem(replica.getSchema().getCatalog())
                                           .orElse(null),
-                                      FileWarnings.listWarnings(
-                                          replica.getDatabase(),
-                                          replica.getSchema().getCatalog(),
-                                          services.getClock().getEpochMillis()))));
+                                      SiteWarnings.listWarnings(services.getSite(), replica))));
             });
   }
 
