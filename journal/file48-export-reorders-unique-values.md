@@ -9,6 +9,6 @@ updated the first row again.
 first gives a temporary value to each row that has a UNIQUE value which the batch writes, and which that row loses. If NOT NULL and a CHECK
 refuse both NULL and a random number, the script still fails and changes nothing.
 
-**Cost.** Triggers also fire for the temporary value.
+**Cost.** Local triggers also fire for the temporary value.
 
 **Tests.** `EditExporterTest`; `repro/operations/export_reorders_unique_values.py` and `export_swaps_unique_values.py`.

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, run_scenario
+from fleet import run_scenario
 from support import restore_second_backup
 
 run_scenario(lambda fleet, is_control: restore_second_backup(fleet, is_control, is_repaired_first=True))
