@@ -26,6 +26,8 @@ final class RequiredVersion {
   /** An edit needs its table and columns; an INSERT also the drop of each mandatory column. */
   void addRow(Table table, RowState row) {
     requireVersion(table.getCreatedVersion());
+    // A reuse after schemaVersion hides whether there was an earlier one.
+    requireVersion(Math.min(table.getKeyReuseVersion(), schemaVersion));
     if (row.insertTime() != null && insertedTableIds.add(table.getId())) {
       for (Column column : table.getColumns()) {
         // A column that one migration adds and drops exists at no version.

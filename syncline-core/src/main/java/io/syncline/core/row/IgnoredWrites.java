@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * <p>A write is ignored if its adjacent values give the same result, and the transform converts no
  * other value either: each gives that result or stays unchanged. So an assignment ignores a write,
  * whereas a recoding or a rounding applies it. The second condition may hold for the whole chain of
- * transforms or for one of its steps.
+ * transforms or for one of its steps, and is not needed if the result is NULL.
  */
 public final class IgnoredWrites {
   private static final long DISTANT_OFFSET = 1_000_000_000_000_003L;
@@ -67,7 +67,8 @@ public final class IgnoredWrites {
             .allMatch(
                 probe -> deriveResults(successors, row, write.withValue(probe)).equals(results))
         && !isShownInAnyColumn(row, write)
-        && (streamDistantValues(write)
+        && (results.stream().allMatch(Value.NULL::equals)
+            || streamDistantValues(write)
                 .allMatch(
                     probe -> {
                       List<Value> probed = deriveResults(successors, row, write.withValue(probe));

@@ -19,12 +19,12 @@ import java.util.Objects;
 
 /**
  * The byte format of a migration's catalog. A droppedVersion of 0 means live. Format version 1
- * lacks the fields in brackets.
+ * lacks the fields in brackets and braces, and version 2 those in braces.
  *
  * <pre>
  * catalog     version, list of table, [userVersion (4 bytes), list of local object name]
  * table       id, name, list of column, list of key column id, createdVersion, droppedVersion,
- *             list of unique
+ *             list of unique, {keyReuseVersion}
  * column      id, name, affinity, keyCollation, strictType (NULL: none), isNotNull, defaultValue,
  *             addedVersion, droppedVersion, [relaxedVersion, 0 | 1, derivation | 2, keyFormat]
  * keyFormat   prefix, minWidth, suffix
@@ -36,9 +36,11 @@ public final class CatalogCodec {
   private static final int KEY_FORMAT_TAG = 2;
 
   private final boolean isVersion1;
+  private final boolean hasKeyReuseVersion;
 
   public CatalogCodec(int formatVersion) {
     isVersion1 = formatVersion == 1;
+    hasKeyReuseVersion = formatVersion >= 3;
   }
 
   public static void writeCatalog(ByteWriter writer, Catalog catalog) {
@@ -68,6 +70,7 @@ public final class CatalogCodec {
     writer.writeVarint(table.getCreatedVersion());
     writer.writeVarint(table.isDropped() ? table.getDroppedVersion() : 0);
     writeList(writer, table.getUniqueConstraints(), CatalogCodec::writeUniqueConstraint);
+    writer.writeVarint(table.getKeyReuseVersion());
   }
 
   private Table readTable(ByteReader reader) {
@@ -88,7 +91,8 @@ public final class CatalogCodec {
         keyColumnIds,
         reader.readInt("createdVersion"),
         readDroppedVersion(reader),
-        readList(reader, CatalogCodec::readUniqueConstraint));
+        readList(reader, CatalogCodec::readUniqueConstraint),
+        hasKeyReuseVersion ? reader.readInt("keyReuseVersion") : 0);
   }
 
   private static void writeColumn(ByteWriter writer, Column column) {

@@ -20,6 +20,7 @@ public final class Table {
   private final boolean hasAmbiguousKey;
   private final boolean hasChangedKey;
   private final int createdVersion;
+  private final int keyReuseVersion;
   private final int droppedVersion;
   private final List<UniqueConstraint> uniqueConstraints;
 
@@ -66,7 +67,7 @@ public final class Table {
       List<Integer> keyColumnIds,
       int createdVersion,
       int droppedVersion) {
-    this(id, name, columns, keyColumnIds, createdVersion, droppedVersion, List.of());
+    this(id, name, columns, keyColumnIds, createdVersion, droppedVersion, List.of(), 0);
   }
 
   /**
@@ -83,7 +84,9 @@ public final class Table {
       List<Integer> keyColumnIds,
       int createdVersion,
       int droppedVersion,
-      List<UniqueConstraint> uniqueConstraints) {
+      List<UniqueConstraint> uniqueConstraints,
+      int keyReuseVersion) {
+    this.keyReuseVersion = keyReuseVersion;
     this.id = id;
     this.uniqueConstraints = List.copyOf(uniqueConstraints);
     this.name = name;
@@ -132,6 +135,11 @@ public final class Table {
     return hasChangedKey;
   }
 
+  /** Returns the last version that can have given the key of one row to another, or 0. */
+  public int getKeyReuseVersion() {
+    return keyReuseVersion;
+  }
+
   public boolean isAddedColumn(Column column) {
     return column.addedVersion() > createdVersion;
   }
@@ -162,7 +170,8 @@ public final class Table {
         previous.keyColumns.stream().map(Column::id).toList(),
         createdVersion,
         droppedVersion,
-        uniqueConstraints);
+        uniqueConstraints,
+        keyReuseVersion);
   }
 
   /** Returns the live columns that an INSERT carries as cells, in ascending id order. */

@@ -99,7 +99,8 @@ final class CatalogTableBuilder {
             .toList(),
         previous == null ? version : previous.getCreatedVersion(),
         Catalog.NOT_DROPPED,
-        constraints);
+        constraints,
+        previous == null ? 0 : lineage.canReuseKeys() ? version : previous.getKeyReuseVersion());
   }
 
   private void continueColumns(Table table) {

@@ -111,12 +111,17 @@ final class ResidualFootprint {
     addColumns(table, assignedNames);
     assignedNames.forEach(name -> table.markResidual(name, !keepsColumnIds));
     // An assigned key can be the former key of another row, whose late edits then reach this one.
-    if (assignedNames.stream().anyMatch(name -> isKeyColumn(table, name))
-        || resolvesConflicts(statement, table)) {
+    boolean assignsKey = assignedNames.stream().anyMatch(name -> isKeyColumn(table, name));
+    if (assignsKey) {
+      table.markAssignedKey();
+    }
+    if (assignsKey || resolvesConflicts(statement, table)) {
       addAllColumns(table);
     }
-    if (canDelete) {
+    if (statement.containsSequence("DELETE", "FROM")) {
       table.markDeletedRows();
+    } else if (canDelete) {
+      table.markReplacedRows();
     }
     if (canInsert) {
       table.markResidualRows();

@@ -31,6 +31,8 @@ final class TableLineage {
   private boolean isWritten;
   private boolean hasResidualRows;
   private boolean hasDeletedRows;
+  private boolean hasFreedKeys;
+  private boolean canReuseKeys;
 
   /**
    * A stored column.
@@ -107,7 +109,6 @@ final class TableLineage {
     location = newLocation;
   }
 
-  /** Returns whether a data statement, a trigger or a cascade can have changed its rows. */
   /** Returns whether {@link TransformGuards} has created {@code value}. */
   boolean isGuarded(ValueLineage value) {
     return guardedValues.contains(value);
@@ -117,6 +118,7 @@ final class TableLineage {
     guardedValues.add(value);
   }
 
+  /** Returns whether a data statement, a trigger or a cascade can have changed its rows. */
   boolean isWritten() {
     return isWritten;
   }
@@ -141,6 +143,21 @@ final class TableLineage {
 
   void markDeletedRows() {
     hasDeletedRows = true;
+    hasFreedKeys = true;
+  }
+
+  /** Records a REPLACE, which takes a row with an equal key for the same row. */
+  void markReplacedRows() {
+    hasDeletedRows = true;
+  }
+
+  /** Returns whether a statement can have given the key of one row to another. */
+  boolean canReuseKeys() {
+    return canReuseKeys || (hasFreedKeys && hasResidualRows);
+  }
+
+  void markAssignedKey() {
+    canReuseKeys = true;
   }
 
   /** Returns null for a generated or unknown column. */
