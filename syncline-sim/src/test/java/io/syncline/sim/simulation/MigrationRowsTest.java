@@ -25,6 +25,8 @@ import java.util.List;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A migration and the rows that headquarters computed for it are one unit. */
 class MigrationRowsTest extends SimulatedFleetTestBase {
@@ -93,6 +95,22 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
 
     laptop.getReplica().getSchema().clearPin();
     assertJobsEverywhere("a=newer", "b=newer", "c=new", "d=newer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE job SET id = 'z' WHERE id = 'a'; UPDATE job SET id = 'a' WHERE id = 'b'",
+        "DELETE FROM job; INSERT INTO job VALUES ('a', 'other'), ('c', 'new'), ('z', 'new')"
+      })
+  void pinnedSiteHoldsNewerEditOfReusedKey(String sql) {
+    laptop.getReplica().getSchema().setPin(1);
+    publishMigration(sql);
+    commitSql(headquarters, "DELETE FROM job WHERE id = 'a'");
+    syncDevice(laptop);
+    assertThat(readJobs(laptop)).containsExactly("a=new", "b=new", "c=new");
+    laptop.getReplica().getSchema().clearPin();
+    assertJobsEverywhere("c=new", "z=new");
   }
 
   @Test

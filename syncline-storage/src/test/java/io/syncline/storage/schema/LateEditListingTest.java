@@ -85,6 +85,15 @@ class LateEditListingTest {
     assertListedValues("missed_migration [1] {mobile='c'}");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"date(mobile)", "CASE mobile WHEN 'a' THEN 'first' WHEN 'b' THEN 'second' END"})
+  void listsValueThatTransformTurnsIntoNull(String expression) {
+    fleet.editRows(fleet.laptop, "UPDATE customer SET mobile = 'late' WHERE id = 1");
+    fleet.migrate("UPDATE customer SET mobile = " + expression);
+    assertListedValues("missed_migration [1] {mobile='late'}");
+  }
+
   @Test
   void listsWriteOfColumnThatLongStatementReads() {
     fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150 WHERE id = 2");
