@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""P9: a restored laptop must list its lost write whether it catches up from the log or from a snapshot."""
+"""P9: a restored laptop must list its lost write also if its backlog is so long that a snapshot is faster."""
 
 from support import catch_up_device, create_backup, restore_backup
 from fleet import Fleet, check_equal, run_scenario
@@ -14,8 +14,10 @@ def catch_up_after_restore(fleet: Fleet, is_control: bool) -> None:
         fleet.execute_sql(site, f"UPDATE job SET note = '{site}' WHERE id = 1")
     fleet.sync_all()
     check_equal(fleet.query_rows("a", LOST_VALUE_SQL), [("a",)], "conflicts of a before the restore")
+    fleet.add_devices("c")
     restore_backup(fleet, "a")
-    catch_up_device(fleet, "a", author="b", uses_snapshot=not is_control)
+    catch_up_device(fleet, "c", author="b", uses_snapshot=not is_control)
+    fleet.sync_device("a")
     check_equal(fleet.query_rows("a", LOST_VALUE_SQL), [("a",)], "conflicts of a after the restore")
 
 

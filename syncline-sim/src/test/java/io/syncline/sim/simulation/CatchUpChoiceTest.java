@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.util.Text;
@@ -101,6 +102,25 @@ class CatchUpChoiceTest extends SimulatedFleetTestBase {
     assertThat(receivedByteCount).isLessThan(10_000_000);
     assertThat(changeFrameCount[0]).as("full frames for 2.9 MB").isBetween(11L, 12L);
     assertThat(readJobs(device)).contains("base1=late", "base2=seen", "base3=saved");
+    settleFleet();
+  }
+
+  @Test
+  void restoredDevicePullsTheLogAndListsItsLostWrite() {
+    Path image = directory.resolve("image");
+    device.writeImage(image);
+    commitSql(device, "UPDATE job SET state = 'lost' WHERE id = 'base1'");
+    commitSql(headquarters, "DELETE FROM job WHERE id = 'base1'");
+    syncDevice(device);
+    fleet.stopSite(device);
+    device.restoreImage(image);
+    fleet.startSite(device);
+    commitSql(headquarters, Text.format(INSERT_JOBS, 5_000, "backlog", 40));
+
+    assertThat(syncDevice(device).isSnapshotLoaded()).isFalse();
+
+    assertThat(queryStrings(device, "SELECT lost_value FROM syncline_conflicts"))
+        .containsExactly("lost");
     settleFleet();
   }
 

@@ -205,6 +205,16 @@ public final class AppliedBatches {
         > 0;
   }
 
+  /** Returns the record of the applied batches of {@code siteId}, for {@link #containsChain}. */
+  public byte[] encodeChain(int siteId) {
+    return readChain(siteId).encode();
+  }
+
+  /** Returns whether every batch in another replica's {@code encodedChain} is applied here. */
+  public boolean containsChain(int siteId, byte[] encodedChain) {
+    return AppliedChain.decode(encodedChain).isContainedIn(readChain(siteId), true);
+  }
+
   public long getMaxClock(int siteId) {
     return readChain(siteId).getMaxClock();
   }

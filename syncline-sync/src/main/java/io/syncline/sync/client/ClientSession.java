@@ -2,6 +2,7 @@ package io.syncline.sync.client;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
@@ -130,8 +131,16 @@ final class ClientSession implements Link.Listener, PushSender.Target {
       link.continueWith(
           pushEnd
               .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector()))
-              .thenCompose(unused -> historyFetcher.applyLateMigrations()),
-          unused -> loadSnapshot());
+              .thenCompose(unused -> historyFetcher.applyLateMigrations())
+              .thenCompose(unused -> checkOwnBatchesMissing()),
+          isOwnBatchMissing -> {
+            if (isOwnBatchMissing) {
+              round.requestLog();
+              roundEnd.completeExceptionally(new Failover.ReconnectException());
+            } else {
+              loadSnapshot();
+            }
+          });
       finishRoundIfDone();
     } else {
       // A closed link counts as a stall, so a quick failover still leaves the part to one merge.
@@ -378,6 +387,19 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     return status.getProblem().isEmpty()
         ? status.toBuilder().setProblem(historyFetcher.getProblem().orElse("")).build()
         : status;
+  }
+
+  /** A snapshot omits the lost writes of a restored site's batches, which the site must list. */
+  private CompletableFuture<Boolean> checkOwnBatchesMissing() {
+    byte[] chain = agreement.welcome().getOwnChain().toByteArray();
+    return chain.length == 0
+        ? CompletableFuture.completedFuture(false)
+        : services
+            .getReplica()
+            .submit(
+                replica ->
+                    !new AppliedBatches(replica.getDatabase())
+                        .containsChain(replica.getSiteId(), chain));
   }
 
   private void loadSnapshot() {

@@ -48,6 +48,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private boolean isSnapshotLoaded;
   private boolean acceptsOwnEntries;
   private boolean isSnapshotRequested;
+  private boolean isLogRequested;
 
   /** What a Hello needs. A whole status would also inspect the schema and count the outbox. */
   private record SchemaState(
@@ -176,6 +177,11 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     isSnapshotRequested = true;
   }
 
+  /** Makes the next attempts pull the log, however long, if it reaches back far enough. */
+  void requestLog() {
+    isLogRequested = true;
+  }
+
   /** Merges the depot's snapshot. The next attempt then pulls what follows it. */
   CompletableFuture<Boolean> loadSnapshot(Link link, Runnable clockCheck) {
     if (snapshotCount == MAX_SNAPSHOT_COUNT) {
@@ -222,7 +228,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
         .setIsSnapshotRequested(isSnapshotRequested)
         .setAcceptsOwnEntries(acceptsOwnEntries)
         .setMaxSnapshotVersion(
-            snapshotCount > 0 || services.getApplier().getProblem() != null
+            snapshotCount > 0 || isLogRequested || services.getApplier().getProblem() != null
                 ? 0
                 : schema.maxVersion());
   }

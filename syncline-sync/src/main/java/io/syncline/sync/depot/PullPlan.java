@@ -1,8 +1,11 @@
 package io.syncline.sync.depot;
 
+import com.google.protobuf.ByteString;
 import io.syncline.core.codec.Hash;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.snapshot.CatchUpEstimate;
@@ -18,12 +21,15 @@ import java.util.Map;
  *     vector, or a snapshot is faster
  * @param breakEvenBytesPerSecond if not 0, the link speed from which it should ask for a snapshot
  * @param uploads the device's partly received batches
+ * @param ownChain the applied batches of its site, if it could decline the snapshot; otherwise
+ *     empty
  */
 record PullPlan(
     long backlogByteCount,
     boolean isSnapshotNeeded,
     long breakEvenBytesPerSecond,
-    Map<Hash, Long> uploads) {
+    Map<Hash, Long> uploads,
+    ByteString ownChain) {
   private static final long SAMPLE_BYTES = 2 << 20;
 
   /** Whether a snapshot may replace a backlog that the log still has. */
@@ -44,7 +50,7 @@ record PullPlan(
     if (isTruncated
         || use == SnapshotUse.EXCLUDED
         || byteCount <= settings.minSnapshotBacklogBytes()) {
-      return new PullPlan(byteCount, isTruncated, 0, uploads);
+      return new PullPlan(byteCount, isTruncated, 0, uploads, ByteString.EMPTY);
     }
     CatchUpEstimate estimate =
         new CatchUpEstimate(
@@ -52,8 +58,16 @@ record PullPlan(
             byteCount,
             byteCount * sampleEditsPerByte(log, backlog) * settings.mergeNanosPerEdit() / 1e9);
     return use == SnapshotUse.REQUESTED || estimate.isSnapshotSmaller()
-        ? new PullPlan(byteCount, true, 0, uploads)
-        : new PullPlan(byteCount, false, estimate.computeBreakEvenBytesPerSecond(), uploads);
+        ? new PullPlan(byteCount, true, 0, uploads, readChain(services, siteId))
+        : new PullPlan(
+            byteCount, false, estimate.computeBreakEvenBytesPerSecond(), uploads, ByteString.EMPTY);
+  }
+
+  /** Uses its own connection, so that no merge delays the handshake. */
+  private static ByteString readChain(NodeServices services, int siteId) {
+    try (Database database = Database.openReadOnly(services.getSite().getDatabaseFile())) {
+      return ByteString.copyFrom(new AppliedBatches(database).encodeChain(siteId));
+    }
   }
 
   /** A megabyte of small edits takes far longer to merge than a megabyte of one photo. */

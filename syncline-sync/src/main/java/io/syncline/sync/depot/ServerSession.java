@@ -242,7 +242,9 @@ final class ServerSession implements Link.Listener {
           "the depot's clock is unconfirmed since its last reboot or clock step; correct it if it is wrong, connect another depot, sync other devices, or revoke the depots that are gone");
     }
     if (plan.isSnapshotNeeded()) {
-      welcome.setSnapshotVersion(services.getApplier().getSchemaVersion());
+      welcome
+          .setSnapshotVersion(services.getApplier().getSchemaVersion())
+          .setOwnChain(plan.ownChain());
     }
     welcome.setSnapshotBreakEvenBytesPerSecond(plan.breakEvenBytesPerSecond());
     plan.uploads()
