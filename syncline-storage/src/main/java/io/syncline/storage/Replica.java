@@ -16,6 +16,7 @@ import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.KeyCounters;
+import io.syncline.storage.conflict.ConcurrentDeletes;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.integrity.Differences;
@@ -320,8 +321,15 @@ public final class Replica implements AutoCloseable {
    */
   public MergeResult mergeBatches(
       List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
-    return changeReporter.callAndReport(
-        () -> getMerger().mergeBatches(batches, start, streamOffsets));
+    MergeResult result =
+        changeReporter.callAndReport(() -> getMerger().mergeBatches(batches, start, streamOffsets));
+    resolveConcurrentDeletes();
+    return result;
+  }
+
+  private void resolveConcurrentDeletes() {
+    new ConcurrentDeletes(database, siteId)
+        .resolveCandidates(schema::getCatalog, outbox, clock.getEpochMillis());
   }
 
   /**
@@ -335,6 +343,9 @@ public final class Replica implements AutoCloseable {
         heldBatches.isEmpty()
             ? new MergeResult()
             : changeReporter.callAndReport(() -> getMerger().replayBatches());
+    if (result.hasProgress()) {
+      resolveConcurrentDeletes();
+    }
     result.addResult(unreportedResult);
     unreportedResult = new MergeResult();
     return result;

@@ -200,6 +200,33 @@ class ConflictTest {
     }
   }
 
+  @Test
+  void listsPartlyFoldedInsertThatACopyOverwrote() {
+    try (Replica copy = openCopy(ana)) {
+      fleet.executeSql(ana, "INSERT INTO job VALUES (9, 'new', 'lost')");
+      Batch winner = fleet.commitBatch(copy, "INSERT INTO job VALUES (9, 'new', 'winner')");
+      fleet.commitBatch(ana, "UPDATE job SET state = 'done' WHERE id = 9");
+
+      mergeBatches(ana, winner);
+
+      assertThat(listConflicts(ana)).contains("9,'note','lost','duplicate_key',2");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("conf12")
+  void listsLostWriteOfARestoredSiteAfterASnapshot() {
+    try (Replica restored = openCopy(ana)) {
+      runConcurrently("UPDATE topic SET reply_count = 5", "UPDATE topic SET reply_count = 6");
+      Path snapshotFile = directory.resolve("snapshot.db");
+      office.writeSnapshot(snapshotFile);
+
+      restored.mergeSnapshot(snapshotFile);
+
+      assertThat(listConflicts(restored)).isNotEmpty();
+    }
+  }
+
   private Replica openCopy(Replica original) {
     Path copyFile = directory.resolve("copy.db");
     DatabaseFiles.copyPages(original.getDatabase(), copyFile);
@@ -213,6 +240,30 @@ class ConflictTest {
         "INSERT OR IGNORE INTO job(id) VALUES (9); UPDATE job SET state = 'city' WHERE id = 9");
 
     assertThat(listConflicts(ana)).contains("9,'note','phone','duplicate_key',3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true, 2", "0, false, 2", "120000, true, 0", "120000, false, 0"})
+  void listsRowsReplacedInSeparateBatches(
+      long delayMillis, boolean isDeleteFirst, int expectedCount) {
+    String insertSql = "INSERT INTO split(job_id, cents) VALUES (1, 30)";
+    Batch[] deletes = {
+      fleet.commitBatch(ana, "DELETE FROM split"), fleet.commitBatch(ben, "DELETE FROM split")
+    };
+    if (isDeleteFirst) {
+      List.of(ana, ben).forEach(replica -> mergeBatches(replica, deletes));
+    }
+    Batch firstInsert = fleet.commitBatch(ana, insertSql);
+    fleet.advanceClock(delayMillis);
+    Batch secondInsert = fleet.commitBatch(ben, insertSql);
+
+    for (Replica replica : List.of(ana, ben)) {
+      mergeBatches(replica, deletes[0], deletes[1], firstInsert, secondInsert);
+
+      assertThat(queryRows(replica, "SELECT table_name, kind, value FROM _syncline_conflict"))
+          .hasSize(expectedCount)
+          .allMatch("'split','duplicate_rows',NULL"::equals);
+    }
   }
 
   @Test

@@ -74,8 +74,8 @@ public final class BatchBuilder {
   }
 
   /**
-   * Makes the batch list the timestamps of up to {@link Chunk#MAX_ROW_COUNT} edits of which folding
-   * has removed a write.
+   * Makes the batch list up to {@link Chunk#MAX_ROW_COUNT} timestamps: those of the edits of which
+   * folding has removed a write, and those that remain in their rows.
    */
   public void enableFoldedTimes() {
     recordsFoldedTimes = true;
@@ -182,10 +182,15 @@ public final class BatchBuilder {
     List<RowState> edits = recordsFoldedTimes ? List.copyOf(rows) : List.of();
     RowState.sortAndFold(rows);
     int rowIndex = 0;
+    int listedRowIndex = -1;
     for (RowState edit : edits) {
       rowIndex += edit.key().equals(rows.get(rowIndex).key()) ? 0 : 1;
       if (foldedTimes.size() < Chunk.MAX_ROW_COUNT && lacksWrite(rows.get(rowIndex), edit)) {
         TimestampDictionary.forEachTimestamp(edit, foldedTimes::add);
+        if (listedRowIndex != rowIndex) {
+          listedRowIndex = rowIndex;
+          TimestampDictionary.forEachTimestamp(rows.get(rowIndex), foldedTimes::add);
+        }
       }
     }
   }

@@ -31,7 +31,7 @@ import java.util.SortedMap;
  * are stored raw, so that many small batches compress well together.
  *
  * <p>A batch's last chunk can have code 0 and no rows. Its dictionary then has the timestamps of
- * the edits that were folded into later ones.
+ * the edits that were folded into later ones, and of those later ones.
  */
 public final class Chunk {
   static final int MAX_ROW_COUNT = 1 << 16;

@@ -32,6 +32,11 @@ final class ConflictChecker {
   private final Map<ModeledSite, List<TrackedEdit>> unsealedEdits = new HashMap<>();
   private final Map<Edit, TrackedEdit> sealedEdits = new HashMap<>();
   private final Set<Integer> clonedSiteIds = new HashSet<>();
+  private final Set<ModeledSite> recordedSites = new HashSet<>();
+
+  /** Rows in the first recorded outbox of a cloned site. Two copies can seal those edits. */
+  private final Set<RowId> copiedRowIds = new HashSet<>();
+
   private final Set<ModeledSite> snapshotSites = new HashSet<>();
 
   /** Rows that were edited after a collection. No delivery times prove what those edits saw. */
@@ -59,6 +64,9 @@ final class ConflictChecker {
 
   /** Records the new edits in {@code outbox}. Nothing was merged since they were made. */
   void recordEdits(ModeledSite site, List<Edit> outbox, boolean hadClockError) {
+    if (recordedSites.add(site) && clonedSiteIds.contains(site.getReplica().getSiteId())) {
+      outbox.forEach(edit -> copiedRowIds.add(edit.rowId()));
+    }
     List<TrackedEdit> unsealed = updateTimestamps(site, outbox);
     AppliedBatches applied = new AppliedBatches(site.getReplica().getDatabase());
 
@@ -102,7 +110,6 @@ final class ConflictChecker {
     }
   }
 
-  /** Exempts the rows that a cloned site edits, because a timestamp then identifies no edit. */
   void recordClone(ModeledSite site) {
     clonedSiteIds.add(site.getReplica().getSiteId());
   }
@@ -114,8 +121,11 @@ final class ConflictChecker {
   /** Call once every site has applied every edit. */
   void checkConflicts(HistoryLog log) {
     Set<RowId> exemptRowIds = new HashSet<>(provisionalRowIds);
-    sealedEdits.keySet().stream()
-        .filter(edit -> clonedSiteIds.contains(edit.time().siteId()))
+    exemptRowIds.addAll(copiedRowIds);
+    // A timestamp that two copies of a site have used identifies no edit.
+    sealedEdits.keySet().stream().collect(Collectors.groupingBy(Edit::time)).values().stream()
+        .filter(edits -> edits.size() > 1)
+        .flatMap(List::stream)
         .forEach(edit -> exemptRowIds.add(edit.rowId()));
     for (RowEdit<TrackedEdit> rowEdit : rowEdits) {
       TrackedEdit tracked = rowEdit.id();

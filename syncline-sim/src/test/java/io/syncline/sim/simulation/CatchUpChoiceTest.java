@@ -1,12 +1,12 @@
 package io.syncline.sim.simulation;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.util.Text;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,11 +111,12 @@ class CatchUpChoiceTest extends SimulatedFleetTestBase {
     device.writeImage(image);
     commitSql(device, "UPDATE job SET state = 'lost' WHERE id = 'base1'");
     commitSql(headquarters, "DELETE FROM job WHERE id = 'base1'");
+    commitSql(headquarters, Text.format(INSERT_JOBS, 5_000, "backlog", 40));
     syncDevice(device);
     fleet.stopSite(device);
     device.restoreImage(image);
     fleet.startSite(device);
-    commitSql(headquarters, Text.format(INSERT_JOBS, 5_000, "backlog", 40));
+    fleet.getScheduler().runFor(10_000);
 
     assertThat(syncDevice(device).isSnapshotLoaded()).isFalse();
 

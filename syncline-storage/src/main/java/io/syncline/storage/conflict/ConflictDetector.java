@@ -50,6 +50,9 @@ public final class ConflictDetector {
   /** The least key with a listed conflict that has not been passed; null if there is none. */
   private @Nullable RowKey nextListedKey = RowKey.MINIMUM;
 
+  /** The entries that {@link ConcurrentDeletes} still accepts; negative until it is read. */
+  private long freeCandidateCount = -1;
+
   private RowKey storedKey = RowKey.MINIMUM;
   private @Nullable List<Value> storedValues;
 
@@ -348,6 +351,32 @@ public final class ConflictDetector {
         loss = new Loss(Conflict.Kind.DELETED, null);
       }
       storeLoss(merged, writes.get(index), loss);
+      if (loss == null && writes.get(index).loss() == null && !merged.isVisible()) {
+        storeConcurrentDelete(rules, merged, writes.get(index).cell());
+      }
+    }
+  }
+
+  private void storeConcurrentDelete(ConflictRules rules, RowState merged, Cell cell) {
+    ConflictRules.ConcurrentDelete other =
+        cell.columnId() == SiteWrite.DELETE_COLUMN_ID
+            ? rules.findConcurrentDelete(cell.timestamp())
+            : null;
+    if (other == null) {
+      return;
+    } else if (freeCandidateCount < 0) {
+      freeCandidateCount = ConcurrentDeletes.countFreeEntries(database, table);
+    }
+    if (freeCandidateCount > 0) {
+      freeCandidateCount--;
+      conflicts.putEntry(
+          writer,
+          -table.getId(),
+          table,
+          readKeyValues(merged),
+          cell.withValue(Value.ofInteger(other.flags())),
+          new Loss(Conflict.Kind.TRACKED, other.time()),
+          context.clock.getEpochMillis());
     }
   }
 

@@ -354,23 +354,43 @@ final class ConflictRules {
   }
 
   private @Nullable Loss findDuplicateRows(Timestamp time) {
+    ConcurrentDelete other = findConcurrentDelete(time);
+    return other != null
+            && other.flags
+                == (ConcurrentDeletes.HAS_OWN_INSERT | ConcurrentDeletes.HAS_OTHER_INSERT)
+        ? new Loss(Kind.DUPLICATE_ROWS, other.time)
+        : null;
+  }
+
+  /** Another site's DELETE of a row, with the flags of {@link ConcurrentDeletes}. */
+  record ConcurrentDelete(Timestamp time, int flags) {}
+
+  /** Matches this site's DELETE at {@code time}, and prefers a replacement. */
+  @Nullable ConcurrentDelete findConcurrentDelete(Timestamp time) {
     DeletedRow deleted =
         states.stream()
             .filter(state -> time.equals(state.deleteTime()))
             .findFirst()
             .orElseThrow()
             .deletedRow();
+    if (deleted.rowTime().equals(ReplacedTime.UNKNOWN)
+        || ReplacedTime.isMissingRow(deleted.rowTime())) {
+      return null;
+    }
+    ConcurrentDelete found = null;
     for (RowState state : states) {
       Timestamp otherTime = state.deleteTime();
+      int flags =
+          (deleted.isReplacement() ? ConcurrentDeletes.HAS_OWN_INSERT : 0)
+              | (state.deletedRow().isReplacement() ? ConcurrentDeletes.HAS_OTHER_INSERT : 0);
       if (otherTime != null
           && otherTime.siteId() != time.siteId()
-          && deleted.isReplacement()
-          && state.deletedRow().isReplacement()
+          && (found == null || flags > found.flags)
           && isSameRow(deleted.rowTime(), time, state.deletedRow().rowTime(), otherTime)) {
-        return new Loss(Kind.DUPLICATE_ROWS, otherTime);
+        found = new ConcurrentDelete(otherTime, flags);
       }
     }
-    return null;
+    return found;
   }
 
   /** Returns whether two DELETEs, at {@code time} and {@code otherTime}, saw one INSERT. */

@@ -122,7 +122,8 @@ public final class Conflicts {
         TABLE,
         List.of("table_id", "row_key", "column_id", "clock"),
         Text.format(
-            "detected_at + iif(kind = 'tracked', %d, 0)", TRACKING_MILLIS - RETENTION_MILLIS),
+            "detected_at + iif(kind = 'tracked' AND table_id > 0, %d, 0)",
+            TRACKING_MILLIS - RETENTION_MILLIS),
         beforeMillis,
         rowCount -> {});
   }
@@ -135,7 +136,7 @@ public final class Conflicts {
         database.queryList(
             "SELECT DISTINCT table_id, column_id FROM _syncline_conflict",
             row -> new int[] {row.getInt(0), row.getInt(1)})) {
-      Table table = catalog.getTable(ids[0]);
+      Table table = catalog.getTable(Math.abs(ids[0]));
       database.execute(
           """
           UPDATE _syncline_conflict SET table_name = ?3, column_name = ?4
@@ -217,10 +218,22 @@ public final class Conflicts {
       Cell cell,
       Loss loss,
       long nowMillis) {
+    putEntry(writer, table.getId(), table, keyValues, cell, loss, nowMillis);
+  }
+
+  /** Like {@link #putConflict}; {@code storedTableId} is negative for {@link ConcurrentDeletes}. */
+  void putEntry(
+      InternalRowWriter writer,
+      int storedTableId,
+      Table table,
+      List<Value> keyValues,
+      Cell cell,
+      Loss loss,
+      long nowMillis) {
     Timestamp winnerTime = loss.winnerTime();
     writer.putRow(
         TABLE,
-        table.getId(),
+        storedTableId,
         RowKey.of(table, keyValues).getBytes(),
         cell.columnId(),
         cell.timestamp().clock(),

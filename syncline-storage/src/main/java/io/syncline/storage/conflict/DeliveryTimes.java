@@ -104,7 +104,7 @@ public final class DeliveryTimes {
         && nowMillis - writeMillis > 2 * (metadata.getLong(HISTORY_MILLIS) / MARGINS_PER_HISTORY)) {
       addOfflinePeriod(new OfflinePeriod(writeMillis, nowMillis, 0));
       database.execute(
-          "UPDATE _syncline_conflict SET kind = 'undetermined', detected_at = max(detected_at, ?) WHERE kind = 'tracked' AND winner_clock NOT NULL AND clock >= ?",
+          "UPDATE _syncline_conflict SET kind = 'undetermined', detected_at = max(detected_at, ?) WHERE kind = 'tracked' AND table_id > 0 AND winner_clock NOT NULL AND clock >= ?",
           nowMillis,
           minClock);
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * seals them separately, the later writes do not name them as replaced.
  */
 public final class FoldedEdits {
-  /** Per batch, newest first, in varints: maxClock, the count, and the clocks' differences. */
+  /** Per batch, newest first, in varints: the count and the clocks' differences. */
   private static final String RECEIVED_FOLDS = "received_folded_clocks";
 
   private static final int MAX_BATCH_COUNT = 8;
@@ -33,13 +33,14 @@ public final class FoldedEdits {
   private @Nullable List<Fold> unstoredFolds;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Fold(long maxClock, long[] clocks) {
+  private record Fold(long[] clocks) {
     Fold(Batch batch) {
-      this(batch.header().maxClock(), batch.readFoldedClocks());
+      this(batch.readFoldedClocks());
     }
 
     boolean containsEdits(Timestamp writeTime, Timestamp editTime) {
-      return editTime.clock() <= maxClock && Arrays.binarySearch(clocks, writeTime.clock()) >= 0;
+      return Arrays.binarySearch(clocks, editTime.clock()) >= 0
+          && Arrays.binarySearch(clocks, writeTime.clock()) >= 0;
     }
   }
 
@@ -95,12 +96,10 @@ public final class FoldedEdits {
 
   private static void storeFold(Database database, Fold added) {
     List<Fold> folds = readReceivedFolds(database);
-    folds.removeIf(
-        fold -> fold.maxClock == added.maxClock && Arrays.equals(fold.clocks, added.clocks));
+    folds.removeIf(fold -> Arrays.equals(fold.clocks, added.clocks));
     folds.add(0, added);
     ByteWriter writer = new ByteWriter();
     for (Fold fold : folds.subList(0, Math.min(folds.size(), MAX_BATCH_COUNT))) {
-      writer.writeVarint(fold.maxClock);
       writer.writeVarint(fold.clocks.length);
       long previousClock = 0;
       for (long clock : fold.clocks) {
@@ -118,7 +117,7 @@ public final class FoldedEdits {
         row -> {
           ByteReader reader = new ByteReader(row.getBytes(0));
           while (reader.hasRemaining()) {
-            Fold fold = new Fold(reader.readVarint(), new long[reader.readInt("clockCount")]);
+            Fold fold = new Fold(new long[reader.readInt("clockCount")]);
             long clock = 0;
             for (int index = 0; index < fold.clocks.length; index++) {
               clock += reader.readVarint();

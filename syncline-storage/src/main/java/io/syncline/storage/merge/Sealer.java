@@ -5,6 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.conflict.ConcurrentDeletes;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.page.file.PlanTooLargeException;
 import io.syncline.storage.row.ShadowedRows;
@@ -52,6 +53,8 @@ final class Sealer {
       }
       sealed.getBatches().forEach(batch -> headers.add(batch.header()));
     } while (sealed.getLastSequence() < targetSequence);
+    new ConcurrentDeletes(stores.database, stores.siteId)
+        .resolveCandidates(stores.schema::getCatalog, stores.outbox, stores.clock.getEpochMillis());
     return headers;
   }
 

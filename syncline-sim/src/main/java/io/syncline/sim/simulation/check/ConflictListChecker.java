@@ -63,8 +63,10 @@ final class ConflictListChecker implements PromiseChecker {
                 otherId -> otherId < edit.id() && transaction.after().editIds().get(otherId)));
         row.putAll(edit.values());
         rows.put(edit.rowId(), isDelete ? Map.of() : row);
-        if (!history.hasUniqueTime(edit.id())) {
-          exemptRowIds.add(edit.rowId()); // The edit was lost with a disk, or sealed by two copies.
+        // The edit was lost with a disk, or two copies can have restamped it differently.
+        if (!history.editTimes().containsKey(edit.id())
+            || (!history.hasUniqueTime(edit.id()) && !history.clockFaultHosts().isEmpty())) {
+          exemptRowIds.add(edit.rowId());
         }
       }
     }

@@ -1,0 +1,207 @@
+package io.syncline.storage.conflict;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds {@code duplicate_rows} whose DELETE and INSERT are in different batches, so that the DELETE
+ * is not marked as a replacement.
+ *
+ * <p>Until that is decided, two DELETEs of one row are a tracked entry with the negated table id.
+ * Its value has the two flags below, and above them the other site's clock at the last search.
+ */
+public final class ConcurrentDeletes {
+  static final int HAS_OWN_INSERT = 1;
+  static final int HAS_OTHER_INSERT = 2;
+  private static final int FLAG_BITS = 2;
+
+  private static final long MAX_INSERT_DELAY_CLOCKS = Timestamp.toClock(60_000);
+
+  /** Per table. Every seal and merge reads the entries. */
+  private static final int MAX_CANDIDATE_COUNT = 1_000;
+
+  private static final String KEY_SQL =
+      " WHERE (table_id, row_key, column_id, clock) = (-?1, ?2, -1, ?3)";
+
+  private final Database database;
+  private final int siteId;
+
+  private record Candidate(int tableId, RowKey key, long clock, Timestamp otherTime, long value) {}
+
+  private record Group(int tableId, int otherSiteId) {}
+
+  public ConcurrentDeletes(Database database, int siteId) {
+    this.database = database;
+    this.siteId = siteId;
+  }
+
+  /** Returns how many more entries {@code table} may get. */
+  static long countFreeEntries(Database database, Table table) {
+    return Math.max(
+        0,
+        MAX_CANDIDATE_COUNT
+            - database.queryLong(
+                "SELECT count(*) FROM _syncline_conflict WHERE table_id = ?", -table.getId()));
+  }
+
+  /**
+   * Lists or deletes the entries that are decided, and searches without the write lock. A failure
+   * is only logged, so that the caller can report its commit.
+   */
+  public void resolveCandidates(Supplier<Catalog> catalog, Outbox outbox, long nowMillis) {
+    try {
+      updateCandidates(catalog, outbox, nowMillis);
+    } catch (SynclineException e) {
+      LoggerFactory.getLogger(ConcurrentDeletes.class)
+          .warn("the search for duplicate_rows failed: {}", e.getMessage());
+    }
+  }
+
+  private void updateCandidates(Supplier<Catalog> catalog, Outbox outbox, long nowMillis) {
+    if (database.queryLong("SELECT 1 FROM _syncline_conflict WHERE table_id < 0") == 0) {
+      return;
+    }
+    List<Runnable> updates = new ArrayList<>();
+    database.callInSnapshot(
+        () -> {
+          long sealedClock =
+              Math.max(
+                  new SealedBatches(database).getChainHead().maxClock(),
+                  outbox.isEmpty() ? Timestamp.toClock(nowMillis) : 0);
+          readCandidates()
+              .forEach(
+                  (group, candidates) ->
+                      planUpdates(
+                          catalog.get().getTable(group.tableId),
+                          group.otherSiteId,
+                          candidates,
+                          sealedClock,
+                          updates));
+          return true;
+        });
+    if (!updates.isEmpty()) {
+      database.runInTransaction(() -> updates.forEach(Runnable::run));
+    }
+  }
+
+  private Map<Group, List<Candidate>> readCandidates() {
+    return database
+        .queryList(
+            "SELECT -table_id, row_key, clock, winner_clock, winner_site_id, value FROM _syncline_conflict WHERE table_id < 0",
+            row ->
+                new Candidate(
+                    row.getInt(0),
+                    RowKey.fromBytes(row.getBytes(1)),
+                    row.getLong(2),
+                    new Timestamp(row.getLong(3), row.getInt(4)),
+                    row.getLong(5)))
+        .stream()
+        .collect(Collectors.groupingBy(item -> new Group(item.tableId, item.otherTime.siteId())));
+  }
+
+  /** This site has sealed all its edits up to {@code sealedClock}. */
+  private void planUpdates(
+      Table table,
+      int otherSiteId,
+      List<Candidate> candidates,
+      long sealedClock,
+      List<Runnable> updates) {
+    long otherClock = new AppliedBatches(database).getMaxClock(otherSiteId);
+    NavigableSet<Long> ownClocks = new TreeSet<>();
+    candidates.stream()
+        .filter(candidate -> (candidate.value & HAS_OWN_INSERT) == 0)
+        .forEach(candidate -> ownClocks.add(candidate.clock));
+    removeOwnReplacements(table, ownClocks);
+    NavigableSet<Long> otherClocks = new TreeSet<>();
+    boolean isSearchDue = false;
+    for (Candidate candidate : candidates) {
+      if ((candidate.value & HAS_OTHER_INSERT) == 0) {
+        otherClocks.add(candidate.otherTime.clock());
+        isSearchDue |=
+            !ownClocks.contains(candidate.clock) && candidate.value >>> FLAG_BITS != otherClock;
+      }
+    }
+    if (isSearchDue && !table.isDropped()) {
+      new RowClocks(database)
+          .forEachClockOfAuthor(
+              table, otherSiteId, row -> removeReplacements(row, otherSiteId, otherClocks));
+    }
+    for (Candidate candidate : candidates) {
+      boolean hasOwnInsert = !ownClocks.contains(candidate.clock);
+      boolean hasOtherInsert = !otherClocks.contains(candidate.otherTime.clock());
+      long searchedValue = otherClock << FLAG_BITS | HAS_OWN_INSERT;
+      if (hasOwnInsert && hasOtherInsert) {
+        updates.add(
+            createUpdate(
+                "UPDATE OR REPLACE _syncline_conflict SET table_id = ?1, kind = 'duplicate_rows', value = NULL",
+                candidate));
+      } else if ((!hasOwnInsert && hasExpired(candidate.clock, sealedClock))
+          || (hasOwnInsert && hasExpired(candidate.otherTime.clock(), otherClock))) {
+        updates.add(createUpdate("DELETE FROM _syncline_conflict", candidate));
+      } else if (hasOwnInsert && candidate.value != searchedValue) {
+        updates.add(
+            createUpdate("UPDATE _syncline_conflict SET value = " + searchedValue, candidate));
+      }
+    }
+  }
+
+  private Runnable createUpdate(String sql, Candidate candidate) {
+    return () ->
+        database.execute(
+            sql + KEY_SQL, candidate.tableId, candidate.key.getBytes(), candidate.clock);
+  }
+
+  private static boolean hasExpired(long deleteClock, long laterClock) {
+    return laterClock - deleteClock > MAX_INSERT_DELAY_CLOCKS;
+  }
+
+  /** Reads each retained batch within a minute after one of {@code deleteClocks} at most once. */
+  private void removeOwnReplacements(Table table, NavigableSet<Long> deleteClocks) {
+    SealedBatches sealed = new SealedBatches(database);
+    long readSequence = 0;
+    for (long clock : List.copyOf(deleteClocks)) {
+      long sequence = DeliveryTimes.findSequence(database, new Timestamp(clock, siteId));
+      while (sequence != 0 && deleteClocks.contains(clock)) {
+        List<Batch> next = sealed.listBatches(Math.max(readSequence, sequence - 1), 1);
+        if (next.isEmpty() || hasExpired(clock, next.get(0).header().minClock())) {
+          break;
+        }
+        readSequence = next.get(0).header().sequence();
+        next.get(0)
+            .forEachRow(
+                (tableId, row) -> {
+                  if (tableId == table.getId()) {
+                    removeReplacements(row, siteId, deleteClocks);
+                  }
+                });
+      }
+    }
+  }
+
+  /** Removes the {@code deleteClocks} that an INSERT of {@code row} by {@code authorId} follows. */
+  private static void removeReplacements(
+      RowState row, int authorId, NavigableSet<Long> deleteClocks) {
+    Timestamp time = row.insertTime();
+    if (time != null && time.siteId() == authorId && row.isVisible()) {
+      deleteClocks.subSet(time.clock() - MAX_INSERT_DELAY_CLOCKS, time.clock()).clear();
+    }
+  }
+}
