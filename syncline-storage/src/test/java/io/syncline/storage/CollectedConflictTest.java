@@ -346,6 +346,23 @@ class CollectedConflictTest {
     assertThat(queryRows(ana, "SELECT kind FROM _syncline_conflict")).isEmpty();
   }
 
+  @Test
+  @ExpectedFailure("conf40")
+  void listsCollectedInsertThatACloneOverwrote() {
+    Path copyFile = directory.resolve("copy.db");
+    DatabaseFiles.copyPages(ana.getDatabase(), copyFile);
+    fleet.executeSql(ana, "INSERT INTO job VALUES (5, 'lost')");
+    loadCollectedSnapshotTwice();
+
+    try (Replica copy = Replica.open(copyFile, fleet)) {
+      copy.getDatabase().execute(UPDATE_SQL);
+      mergeBatches(ana, fleet.commitBatch(copy, "INSERT INTO job VALUES (5, 'winner')"));
+    }
+
+    assertThat(queryRows(ana, "SELECT state FROM job WHERE id = 5")).containsExactly("'winner'");
+    assertThat(queryRows(ana, "SELECT lost_value FROM syncline_conflicts")).contains("'lost'");
+  }
+
   private void loadCollectedSnapshotTwice() {
     Replica depot = fleet.joinFrom(ben);
     mergeBatches(depot, sealBatch(ana));
