@@ -20,6 +20,7 @@ import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -347,8 +348,25 @@ class CollectedConflictTest {
   }
 
   @Test
-  @ExpectedFailure("conf40")
   void listsCollectedInsertThatACloneOverwrote() {
+    checkCloneOverwrite(copy -> mergeBatches(ana, sealBatch(copy)));
+  }
+
+  @Test
+  @ExpectedFailure("conf40")
+  void listsCollectedInsertThatACloneOverwroteInASnapshot() {
+    Path snapshotFile = directory.resolve("clone-snapshot.db");
+    checkCloneOverwrite(
+        copy -> {
+          mergeBatches(ben, ana.getSealedBatches().listBatches(0, 9).toArray(Batch[]::new));
+          mergeBatches(ben, sealBatch(copy));
+          collectClocksAfter(ben, 0);
+          ben.writeSnapshot(snapshotFile);
+          ana.rebuildFromSnapshot(snapshotFile, () -> {});
+        });
+  }
+
+  private void checkCloneOverwrite(Consumer<Replica> delivery) {
     Path copyFile = directory.resolve("copy.db");
     DatabaseFiles.copyPages(ana.getDatabase(), copyFile);
     fleet.executeSql(ana, "INSERT INTO job VALUES (5, 'lost')");
@@ -356,7 +374,8 @@ class CollectedConflictTest {
 
     try (Replica copy = Replica.open(copyFile, fleet)) {
       copy.getDatabase().execute(UPDATE_SQL);
-      mergeBatches(ana, fleet.commitBatch(copy, "INSERT INTO job VALUES (5, 'winner')"));
+      fleet.executeSql(copy, "INSERT INTO job VALUES (5, 'winner')");
+      delivery.accept(copy);
     }
 
     assertThat(queryRows(ana, "SELECT state FROM job WHERE id = 5")).containsExactly("'winner'");

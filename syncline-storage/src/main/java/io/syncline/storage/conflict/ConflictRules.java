@@ -188,7 +188,10 @@ final class ConflictRules {
     return later.replacedTime.equals(time)
         || (write.isCollected()
             && later.time.siteId() == time.siteId()
-            && later.replacedTime.clock() == 0)
+            && later.replacedTime.clock() == 0
+            && (isSnapshot
+                || later.state.equals(clock)
+                || foldedEdits.mayBeSealedLocally(later.time)))
         || foldedEdits.isFoldedInto(time, later.time)
         || restoredEdits.isExportedBefore(time, later.time);
   }

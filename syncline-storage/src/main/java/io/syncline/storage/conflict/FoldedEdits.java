@@ -90,6 +90,11 @@ public final class FoldedEdits {
             .containsEdits(writeTime, editTime);
   }
 
+  /** Returns whether the running seal or a retained batch can have the edit at {@code editTime}. */
+  boolean mayBeSealedLocally(Timestamp editTime) {
+    return !sealingBatches.isEmpty() || DeliveryTimes.findSequence(database, editTime) != 0;
+  }
+
   private Fold readSealedFold(long sequence) {
     return new Fold(new SealedBatches(database).listBatches(sequence - 1, 1).get(0));
   }
