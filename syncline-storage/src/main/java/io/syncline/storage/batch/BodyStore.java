@@ -222,7 +222,7 @@ public final class BodyStore {
         offset + length,
         PART_BYTES);
     if (result.hasRemaining()) {
-      throw new SynclineException(
+      throw new RemovedBodyException(
           Text.format(
               "%s: batch bodyId=%d was removed while it was read; retry",
               database.getFile(), bodyId));

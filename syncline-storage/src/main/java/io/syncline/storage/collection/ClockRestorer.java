@@ -9,6 +9,7 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.row.Horizon;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class ClockRestorer {
       Cell restored =
           localCell != null && isWrite(localCell.timestamp())
               ? null
-              : restoreCell(table.getColumn(sourceCell.columnId()), localCell, sourceCell, times);
+              : restoreCell(table, localCell, sourceCell, times, cells.values());
       if (restored != null
           && (localCell == null || restored.timestamp().isAfter(localCell.timestamp()))) {
         cells.put(restored.columnId(), restored);
@@ -161,7 +162,8 @@ final class ClockRestorer {
   }
 
   private @Nullable Cell restoreCell(
-      Column column, @Nullable Cell local, Cell source, RowState times) {
+      Table table, @Nullable Cell local, Cell source, RowState times, Collection<Cell> cells) {
+    Column column = table.getColumn(source.columnId());
     boolean isShown = times.isVisible() && !column.isDropped();
     if (isApplied(source.timestamp())
         && source.value() != null
@@ -173,7 +175,7 @@ final class ClockRestorer {
     // An expression needs some value for a hidden column, and the pending one is the best known.
     return new Cell(
         column.id(),
-        chooseLowerBound(times, source.timestamp()),
+        chooseLowerBound(table, times, source, cells),
         (local != null ? local : source).value());
   }
 
@@ -211,10 +213,25 @@ final class ClockRestorer {
             .equals(HistoryQuery.digestValue(source.requireValue()));
   }
 
-  private static Timestamp chooseLowerBound(RowState times, Timestamp pendingTime) {
+  /** The bound keeps the present value from being derived again from the restored {@code cells}. */
+  private static Timestamp chooseLowerBound(
+      Table table, RowState times, Cell pending, Collection<Cell> cells) {
     Timestamp bound =
         times.deleteTime() == null ? Timestamp.ZERO : getSuccessor(times.deleteTime());
-    return pendingTime.isAfter(bound) ? bound : Timestamp.ZERO;
+    for (Cell cell : cells) {
+      if (cell.timestamp().clock() != 0
+          && table.getLineage().dependsOn(pending.columnId(), cell.columnId())) {
+        Timestamp inputBound =
+            getSuccessor(
+                table.getLineage().replaces(pending.columnId(), cell.columnId())
+                    ? cell.timestamp()
+                    : Timestamp.ZERO);
+        if (inputBound.isAfter(bound) && pending.timestamp().isAfter(inputBound)) {
+          bound = inputBound;
+        }
+      }
+    }
+    return pending.timestamp().isAfter(bound) ? bound : Timestamp.ZERO;
   }
 
   static Timestamp getSuccessor(Timestamp time) {

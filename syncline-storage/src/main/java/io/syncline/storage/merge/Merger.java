@@ -6,6 +6,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.batch.RemovedBodyException;
 import io.syncline.storage.conflict.FoldedEdits;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.page.PageWriter;
@@ -184,7 +185,9 @@ public final class Merger implements AutoCloseable {
                     .sorted(Comparator.comparingLong(batch -> batch.header().maxClock()))
                     .toList())
             : chains;
-    return mergeInOrder(new Request(ordered, start, streamOffsets, rows, null));
+    MergeResult result = new MergeResult();
+    mergeInOrder(new Request(ordered, start, streamOffsets, rows, null), result);
+    return result;
   }
 
   public MergeResult replayBatches() {
@@ -199,17 +202,22 @@ public final class Merger implements AutoCloseable {
       if (planner.hasObstacles()) {
         runBookkeeping(planner::recordObstacles);
       }
-      MergeResult result =
-          planner.getBatches().isEmpty()
-              ? new MergeResult()
-              : mergeInOrder(
-                  new Request(
-                      planner.getBatches(),
-                      start,
-                      Map.of(),
-                      planner.getRowDependencies(),
-                      planner));
-      if (result.hasProgress() || !planner.hasObstacles()) {
+      MergeResult result = new MergeResult();
+      boolean isPlanOutdated = planner.hasObstacles();
+      try {
+        if (!planner.getBatches().isEmpty()) {
+          mergeInOrder(
+              new Request(
+                  planner.getBatches(), start, Map.of(), planner.getRowDependencies(), planner),
+              result);
+        }
+      } catch (RemovedBodyException e) {
+        if (planner.getBatches().stream().allMatch(batch -> stores.held.contains(batch.hash()))) {
+          throw e;
+        }
+        isPlanOutdated = true; // Another process has replayed some of them.
+      }
+      if (result.hasProgress() || !isPlanOutdated) {
         if (stores.held.isEmpty()) {
           heldIndex.clearIndex();
         }
@@ -263,14 +271,12 @@ public final class Merger implements AutoCloseable {
     return batches.stream().mapToLong(batch -> batch.header().editCount()).sum();
   }
 
-  private MergeResult mergeInOrder(Request request) {
-    MergeResult result = new MergeResult();
+  private void mergeInOrder(Request request, MergeResult result) {
     try {
       request.forEachPart(PlanMemory::countFittingBatches, part -> mergePart(part, result));
     } catch (MergeStart.OutdatedException e) {
       LOGGER.debug("the replica was replaced or restored during a merge", e);
     }
-    return result;
   }
 
   private void mergePart(Request part, MergeResult result) {
