@@ -4,6 +4,7 @@
 Run it from a checkout's root: differential.py --sizes small,large --first-seed 1 --seed-count 10
 A seed gives the same schema and migrations at every size. Each edit is made while its schema version is the
 newest, and is delivered late, so the oracle runs all edits and files in wall-time order. Exits 1 if a history fails.
+--features adds other kinds of statements, sites and faults to each history.
 """
 
 import argparse
@@ -24,13 +25,25 @@ import sys
 import tempfile
 import threading
 import time
+import traceback
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from fault_features import DriftRepair, HeadquartersRestore, PinnedReader, SiteFiles, WatchingProcess
 from fleet import Fleet, SetupError
 from migration_generator import Column, MigrationGenerator, Table
+from schema.support import write_migration
+from statement_features import (
+    PREMATURE_PRAGMA,
+    ClientConstraints,
+    DataStatements,
+    FullTextIndex,
+    LateValues,
+    StoredColumn,
+    TransformChain,
+)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -51,7 +64,21 @@ SIZES = {
     "large": Size((50_000, 12_000, 12_000), 850, 20_000, 5_500, 180),  # 50 MB: every scan runs online.
     "huge": Size((500_000, 100_000, 150_000), 100, 160_000, 30_000),  # Above the limits of one seal and one merge plan.
 }
+FEATURES = {
+    "pin": PinnedReader,
+    "data-statements": DataStatements,
+    "late-values": LateValues,
+    "transform-chain": TransformChain,
+    "stored-column": StoredColumn,
+    "full-text": FullTextIndex,
+    "constraints": ClientConstraints,
+    "restore": HeadquartersRestore,
+    "watch": WatchingProcess,
+    "repair": DriftRepair,
+    "site-files": SiteFiles,
+}
 WRITERS = ["online", "offline", "intermittent", "hq"]
+INTERMEDIATE_USER_VERSION = 1_000_000  # Laptops save no edits between the files of one `migrate`.
 PARTITION_COUNT = 8  # A writer owns the row numbers with its index as the remainder; the other rows are shared.
 SLOW_LINK_BYTES_PER_SECOND = 1_000_000  # Below 130 Mbit/s, a device downloads only a snapshot's changed rows.
 
@@ -94,10 +121,14 @@ class History:
         self.next_block = max(size.row_counts) // PARTITION_COUNT + 1
         self.oracle = sqlite3.connect(fleet.root / "oracle.db", isolation_level=None)
         self.oracle.execute("PRAGMA synchronous = OFF")
+        self.oracle.execute("PRAGMA foreign_keys = ON")
         self.script = [self.generator.format_schema()]
         self.refusals: list[str] = []
+        self.sync_failures: list[str] = []
         self.events: set[str] = set()
         self.has_backlog, self.has_slow_link, self.has_local_triggers = seed % 2 == 0, seed % 4 == 0, seed % 3 == 0
+        self.fixed_tables: list[Table] = []  # Laptops edit these, and only a feature migrates them.
+        self.features = [feature(self, seed) for name, feature in FEATURES.items() if name in options.features]
 
     def create_value(self, column: Column, allows_null: bool) -> object:
         """Non-NULL values are unique, so an UPDATE of a shared row is never a no-op at its author."""
@@ -123,17 +154,13 @@ class History:
 
     @staticmethod
     def format_insert(table: Table) -> str:
-        names = (
-            table.get_key_names()
-            + ["padding"] * table.has_padding
-            + [column.name for column in table.list_writable_columns()]
-        )
+        names = table.list_inserted_names()
         return f"INSERT INTO {table.name} ({', '.join(names)}) VALUES ({', '.join('?' * len(names))})"
 
     def generate_edits(self, site: str, tables: list[Table], edit_count: int) -> list[tuple[str, tuple[object, ...]]]:
         edits = []
         partition = WRITERS.index(site)
-        candidates = [table for table in tables + tables[:1] * 2 if table.has_laptop_edits]
+        candidates = [table for table in tables + tables[:1] * 2 + self.fixed_tables if table.has_laptop_edits]
         for _ in range(edit_count):
             table = self.random.choice(candidates)
             condition = " AND ".join(f"{name} = ?" for name in table.get_key_names())
@@ -178,6 +205,8 @@ class History:
                 connection.execute("BEGIN IMMEDIATE")
                 if connection.execute("PRAGMA user_version").fetchone()[0] != expected_user_version:
                     return False
+                # SQLite 3.40 reports "no such table" if a trigger first opens an FTS5 table under a stale schema.
+                connection.execute("SELECT 1 FROM sqlite_schema LIMIT 1").fetchall()
                 edit_count -= sum(connection.execute(*edit).rowcount > 0 for edit in edits)
                 connection.execute("COMMIT")
                 self.oracle.execute("BEGIN")
@@ -209,7 +238,11 @@ class History:
         self.sync_device("online")
 
     def sync_device(self, site: str, address: str | None = None) -> None:
-        result = self.fleet.run_command("sync", site, "--depot", address or self.fleet.addresses["hq"])
+        result = self.fleet.run_command(
+            "sync", site, "--depot", address or self.fleet.addresses["hq"], expected_code=None
+        )
+        if result.returncode != 0:  # The history continues, so that the comparison shows which rows differ.
+            self.sync_failures.append(f"sync {site}: exit {result.returncode}: {result.stderr[-400:]}")
         self.events.update(
             f"{site}: {match}"
             for match in re.findall(
@@ -217,20 +250,33 @@ class History:
             )
         )
 
-    def publish_migration(self, user_version: int) -> str:
+    def publish_files(self, user_version: int) -> dict[int, str]:
+        """Run one successful `migrate`, and return its files by schema version."""
+        fleet, previous_version = self.fleet, self.fleet.schema_version
+        leading_files = [sql for feature in self.features for sql in feature.generate_files(user_version)]
+        statements = [sql for feature in self.features if (sql := feature.generate_statements(user_version))]
         while len(self.refusals) < 10:
             previous_tables = copy.deepcopy(self.generator.tables)
-            sql = (
+            parts = statements + [
                 self.generator.generate_migration(self.options.definitions_only)
-                + f"PRAGMA user_version = {user_version};\n"
-            )
+                for _ in range(2 if self.options.several_files else 1)
+            ]
+            parts[-1] += f"PRAGMA user_version = {user_version};\n"
+            files = leading_files + (parts if self.options.several_files else ["".join(parts)])
+            if len(files) > 1:
+                files[0] += f"PRAGMA user_version = {INTERMEDIATE_USER_VERSION};\n"
+            for sql in files:
+                write_migration(fleet, sql)
             try:
-                self.fleet.publish_migration(sql)
-                self.script.append(f"-- V{self.fleet.schema_version}\n{sql}")
-                return sql
+                fleet.run_command("migrate", "hq", fleet.root / "migrations", "--yes")
+                files_by_version = dict(enumerate(files, previous_version + 1))
+                self.script += [f"-- V{version}\n{sql}" for version, sql in files_by_version.items()]
+                return files_by_version
             except SetupError as error:
-                self.refusals.append(f"{sql}{error}")
-                self.fleet.schema_version -= 1
+                self.refusals.append(f"{parts[-1]}{error}")
+                for version in range(previous_version + 1, fleet.schema_version + 1):
+                    (fleet.root / f"migrations/V{version}__change.sql").unlink()
+                fleet.schema_version = previous_version
                 self.generator.tables = previous_tables
         raise SetupError("migrate refused 10 files")
 
@@ -245,6 +291,9 @@ class History:
                 (self.create_row(table, number, size.padding_length) for number in range(row_count)),
             )
         self.oracle.execute("COMMIT")
+        for feature in self.features:
+            feature.prepare_schema()
+            feature.record_version(1)
         fleet.environment = os.environ | {"JAVA_OPTS": f"{os.getenv('JAVA_OPTS', '')} {size.java_options}"}
         fleet.start_headquarters(base_database=fleet.root / "oracle.db")
         fleet.add_devices("online", "offline", "intermittent")
@@ -255,6 +304,8 @@ class History:
                 CREATE TRIGGER local_total_insert AFTER INSERT ON job BEGIN UPDATE local_total SET row_count = row_count + 1; END;
                 CREATE TRIGGER local_total_delete AFTER DELETE ON job BEGIN UPDATE local_total SET row_count = row_count - 1; END""",
             )
+        for feature in self.features:
+            feature.prepare_sites()
         migration_count = self.options.migration_count
         reconnect_index = self.schedule.randrange(1, migration_count)
         is_pinned, is_offline_first = self.schedule.random() < 0.4, self.schedule.random() < 0.5
@@ -264,13 +315,23 @@ class History:
         for index in range(1, migration_count + 1):
             previous_tables = copy.deepcopy(generator.tables)
             self.save_edits("online", previous_tables, self.schedule.choice([10, size.online_edit_count]), index - 1)
-            sql = self.publish_migration(index)
+            with contextlib.ExitStack() as stack:
+                for feature in self.features:
+                    stack.enter_context(feature.surround_publication(index))
+                files_by_version = self.publish_files(index)
             self.sync_while_saving("online", previous_tables, index - 1)
             for _ in range(20):  # A round can end before headquarters' server has applied the migration.
                 if fleet.query_rows("online", "PRAGMA user_version") == [(index,)]:
                     break
                 self.sync_device("online")
-            self.oracle.executescript(sql)
+            else:
+                raise SetupError(f"online did not reach user_version={index} in 20 rounds")
+            for schema_version, sql in files_by_version.items():
+                self.oracle.executescript(sql.replace(PREMATURE_PRAGMA, ""))
+                for feature in self.features:
+                    feature.record_version(schema_version)
+            for feature in self.features:
+                feature.finish_step(index)
             if index == reconnect_index:
                 self.script.append(f"-- intermittent syncs; is_pinned={is_pinned}\n")
                 self.sync_device("intermittent")
@@ -284,6 +345,8 @@ class History:
             for site in (
                 ["offline", "online", "intermittent"] if is_offline_first else ["online", "intermittent", "offline"]
             ):
+                for feature in self.features:
+                    feature.reconnect_site(site)
                 self.sync_while_saving(
                     site,
                     generator.tables,
@@ -292,6 +355,8 @@ class History:
                 )
         if is_pinned:
             fleet.run_command("unpin", "intermittent")
+        for feature in self.features:
+            feature.finish_history()
         for site in fleet.devices + fleet.devices[:-1]:
             self.sync_device(site)
         fleet.add_devices("joined")
@@ -321,7 +386,7 @@ class History:
                     f"SELECT (SELECT count(*) FROM main.{self.generator.tables[0].name}), row_count FROM local_total"
                 ).fetchone()
                 differences += [f"local_total.row_count: (expected, actual) = {totals}"] * (totals[0] != totals[1])
-            for table in self.generator.tables:
+            for table in self.generator.tables + self.fixed_tables:
                 names, actual_names = (
                     [row[1] for row in connection.execute(f"PRAGMA {schema}.table_xinfo({table.name})")]
                     for schema in ("oracle", "main")
@@ -358,7 +423,7 @@ class History:
                         differences.append(
                             f"{table.name}.{name}: {difference_count} of {common_count} rows differ; (id, expected, actual) = {example!r:.120}"
                         )
-            return differences
+        return differences + [difference for feature in self.features for difference in feature.compare_site(site)]
 
 
 def run_seed(seed: int, size_name: str, options: argparse.Namespace) -> dict[str, object] | None:
@@ -372,6 +437,7 @@ def run_seed(seed: int, size_name: str, options: argparse.Namespace) -> dict[str
         failures = history.run_history()
     except (SetupError, sqlite3.Error) as error:
         failures = [f"{type(error).__name__}: {error}"]
+        traceback.print_exc()
     finally:
         for site in list(fleet.servers):
             fleet.kill_server(site)
@@ -383,6 +449,7 @@ def run_seed(seed: int, size_name: str, options: argparse.Namespace) -> dict[str
                     r"(?:WARN|ERROR|under the write lock).{0,160}", (fleet.root / "hq.log").read_text()
                 )
             )
+        failures += history.sync_failures[:3]
         failures += [
             event for event in sorted(history.events) + history.refusals if re.search("corrupt|cannot compact", event)
         ]
@@ -395,7 +462,7 @@ def run_seed(seed: int, size_name: str, options: argparse.Namespace) -> dict[str
         "failures": failures,
         "refusals": history.refusals,
         "events": sorted(history.events),
-        "script": "".join(history.script),
+        "script": re.sub(r"(?m)^(.{1000}).+", r"\1...", "".join(history.script)),
     }
 
 
@@ -407,10 +474,14 @@ def main() -> None:
     parser.add_argument("--migration-count", type=int, default=6)
     parser.add_argument("--table-count", type=int, default=3, help="more tables also give each file more statements")
     parser.add_argument("--definitions-only", action="store_true", help="generate no transforms or rebuilds")
+    parser.add_argument("--several-files", action="store_true", help="publish several files with each `migrate`")
+    parser.add_argument("--features", nargs="+", default=[], choices=[*FEATURES, "all"])
     parser.add_argument("--worker-count", type=int, default=2)
     parser.add_argument("--timeout-s", type=float, default=3600, help="no history starts after this many seconds")
     parser.add_argument("--keep", action="store_true", help="keep the directories of failed histories")
     options = parser.parse_args()
+    if "all" in options.features:
+        options.features = list(FEATURES)
     options.deadline = time.time() + options.timeout_s
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     outcomes: dict[str, list[bool]] = {name: [] for name in options.sizes.split(",")}

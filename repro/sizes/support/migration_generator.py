@@ -120,6 +120,10 @@ class Table:
     def list_writable_columns(self) -> list[Column]:
         return [column for column in self.columns if not column.generated_sql]
 
+    def list_inserted_names(self) -> list[str]:
+        names = [column.name for column in self.list_writable_columns()]
+        return self.get_key_names() + ["padding"] * self.has_padding + names
+
     def format_sql(self, name: str | None = None) -> str:
         keys, constraint, options, _ = KEY_KINDS[self.key_kind]
         declarations = keys + ["padding TEXT"] * self.has_padding + [column.format_sql() for column in self.columns]
