@@ -1,14 +1,13 @@
 package io.syncline.sim.simulation.check;
 
-import io.syncline.core.row.Timestamp;
-import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
-import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.SqlValue;
 import io.syncline.sim.simulation.workload.ItemColumn;
 import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * P3: no edit is ever partly applied or in the wrong column, and a complete round leaves no edit
@@ -22,16 +21,23 @@ final class HeldEditChecker implements PromiseChecker {
 
   @Override
   public void checkHistory(History history) {
+    // An edit is certainly sealed once a host shows it that did not commit it.
+    Map<Integer, Long> sealedMillisByEditId = new HashMap<>();
     for (Observation observation : history.observations()) {
+      for (int editId : observation.editIds().stream().toArray()) {
+        if (!observation.ownEditIds().get(editId)) {
+          sealedMillisByEditId.putIfAbsent(editId, observation.epochMillis());
+        }
+      }
       checkColumns(observation);
-      if (hasFinalTimes(history, observation)) {
+      if (hasFinalTimes(history, observation, sealedMillisByEditId.keySet())) {
         ModelComparison.checkRows(history, observation);
       }
     }
     for (Round round : history.rounds()) {
       if (!round.isPullLimited()) {
         checkSchemaVersion(round);
-        checkPulledEdits(history, round);
+        checkPulledEdits(history, round, sealedMillisByEditId);
       }
     }
   }
@@ -48,10 +54,12 @@ final class HeldEditChecker implements PromiseChecker {
     }
   }
 
-  /** A site with a wrong clock can show own edits that are restamped later. */
-  private static boolean hasFinalTimes(History history, Observation observation) {
-    return !history.clockFaultHosts().contains(observation.hostName())
-        && observation.editIds().stream().allMatch(history::hasUniqueTime);
+  /** A site with a wrong clock can show unsealed edits that are restamped later. */
+  private static boolean hasFinalTimes(
+      History history, Observation observation, Set<Integer> sealedEditIds) {
+    return observation.editIds().stream().allMatch(history::hasUniqueTime)
+        && (!history.clockFaultHosts().contains(observation.hostName())
+            || observation.editIds().stream().allMatch(sealedEditIds::contains));
   }
 
   private static void checkSchemaVersion(Round round) {
@@ -64,41 +72,17 @@ final class HeldEditChecker implements PromiseChecker {
     }
   }
 
-  /**
-   * A slow device defers a batch stamped over five minutes ahead of it, and its successors. Batches
-   * are not visible here, but a transaction that began after the edit had spread is in a later one.
-   */
-  private static boolean isDeferred(History history, Round round, int editId) {
-    int siteId = history.editTimes().getOrDefault(editId, EditTime.ZERO).siteId();
-    long spreadMillis =
-        history.observations().stream()
-            .filter(item -> item.editIds().get(editId) && !item.ownEditIds().get(editId))
-            .mapToLong(Observation::epochMillis)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    return history.transactions().stream()
-        .filter(transaction -> transaction.getCommitMillis() <= spreadMillis)
-        .flatMap(transaction -> transaction.edits().stream())
-        .filter(edit -> round.depotAtStart().editIds().get(edit.id()))
-        .map(edit -> history.editTimes().getOrDefault(edit.id(), EditTime.ZERO))
-        .anyMatch(
-            time ->
-                time.siteId() == siteId
-                    && Timestamp.toEpochMillis(time.clock())
-                        > round.deviceStartMillis() + Clock.MAX_SKEW_MILLIS);
-  }
-
-  /** The depot's own edits are exempt, because it can show them before it has sealed them. */
-  private static void checkPulledEdits(History history, Round round) {
+  /** A depot can show an own edit before it has sealed it, so a round may omit that edit. */
+  private static void checkPulledEdits(
+      History history, Round round, Map<Integer, Long> sealedMillisByEditId) {
     Observation depot = round.depotAtStart();
     Observation device = round.deviceAtEnd();
     for (Transaction transaction : history.transactions()) {
       int editId = transaction.edits().get(0).id();
       if (depot.editIds().get(editId)
-          && !depot.ownEditIds().get(editId)
+          && sealedMillisByEditId.getOrDefault(editId, Long.MAX_VALUE) <= depot.epochMillis()
           && transaction.before().schemaVersion() <= device.schemaVersion()
-          && !device.editIds().get(editId)
-          && !isDeferred(history, round, editId)) {
+          && !device.editIds().get(editId)) {
         throw new ViolationException(Text.format("%s did not apply %s", round, transaction));
       }
     }

@@ -270,18 +270,12 @@ public final class HistoryRecorder {
   private record SiteState(
       SimulatedSite site,
       int disturbanceCount,
-      long wallMillis,
       BitSet ownEditIds,
       @Nullable Observation observation) {}
 
   private SiteState getState(SimulatedSite site) {
     SiteRecord record = getRecord(site);
-    return new SiteState(
-        site,
-        record.disturbanceCount,
-        site.getHost().getEpochMillis(),
-        record.ownEditIds,
-        record.lastObservation);
+    return new SiteState(site, record.disturbanceCount, record.ownEditIds, record.lastObservation);
   }
 
   private boolean isUndisturbed(SiteState state) {
@@ -310,7 +304,6 @@ public final class HistoryRecorder {
                   device.site().getReplica().getSchema().getPin().orElse(Integer.MAX_VALUE),
                   device.site().getHost().getWallOffsetMillis()
                       - depot.site().getHost().getWallOffsetMillis(),
-                  device.wallMillis(),
                   result.pullProblem() != null || getRecord(depot.site()).isLogIncomplete,
                   result.isSnapshotLoaded()));
     }

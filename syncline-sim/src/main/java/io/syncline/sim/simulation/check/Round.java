@@ -9,7 +9,6 @@ import io.syncline.sim.simulation.workload.Observation;
  * @param deviceAtEnd what the device showed when it ended
  * @param maxSchemaVersion the device's pin, or {@link Integer#MAX_VALUE}
  * @param clockLeadMillis how far the device's clock was ahead of the depot's throughout the round
- * @param deviceStartMillis the device's wall time when the round started
  * @param isPullLimited whether the device said that it could not apply what the depot has, or the
  *     round was reported as isolated by a depot that was restored, emptied or joined and has served
  *     only isolated rounds since
@@ -19,7 +18,6 @@ public record Round(
     Observation deviceAtEnd,
     int maxSchemaVersion,
     long clockLeadMillis,
-    long deviceStartMillis,
     boolean isPullLimited,
     boolean isSnapshotLoaded) {
   @Override

@@ -67,7 +67,9 @@ final class ClockFaults implements FaultGroup {
   private boolean stepDepotClock() {
     List<SimulatedSite> depots =
         context.fleet.getDepots().stream().filter(context::isMember).toList();
-    if (depots.size() < MIN_DEPOT_COUNT || !depots.stream().allMatch(ClockFaults::canStepClock)) {
+    // A depot that has not joined yet cannot dispute a clock.
+    if (depots.stream().filter(SimulatedSite::hasDatabase).count() < MIN_DEPOT_COUNT
+        || !depots.stream().allMatch(ClockFaults::canStepClock)) {
       return false;
     }
     long offsetMillis = drawLargeOffset();
