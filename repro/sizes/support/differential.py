@@ -66,14 +66,14 @@ SIZES = {
 }
 FEATURES = {
     "pin": PinnedReader,
-    "data-statements": DataStatements,
     "late-values": LateValues,
+    "data-statements": DataStatements,
+    "restore": HeadquartersRestore,
     "transform-chain": TransformChain,
     "stored-column": StoredColumn,
     "full-text": FullTextIndex,
-    "constraints": ClientConstraints,
-    "restore": HeadquartersRestore,
     "watch": WatchingProcess,
+    "constraints": ClientConstraints,
     "repair": DriftRepair,
     "site-files": SiteFiles,
 }
@@ -128,7 +128,10 @@ class History:
         self.events: set[str] = set()
         self.has_backlog, self.has_slow_link, self.has_local_triggers = seed % 2 == 0, seed % 4 == 0, seed % 3 == 0
         self.fixed_tables: list[Table] = []  # Laptops edit these, and only a feature migrates them.
-        self.features = [feature(self, seed) for name, feature in FEATURES.items() if name in options.features]
+        feature_count = options.features_per_history or len(options.features)
+        names = {options.features[(seed * feature_count + i) % len(options.features)] for i in range(feature_count)}
+        self.feature_names = [name for name in FEATURES if name in names]
+        self.features = [FEATURES[name](self, seed) for name in self.feature_names]
 
     def create_value(self, column: Column, allows_null: bool) -> object:
         """Non-NULL values are unique, so an UPDATE of a shared row is never a no-op at its author."""
@@ -458,6 +461,7 @@ def run_seed(seed: int, size_name: str, options: argparse.Namespace) -> dict[str
     return {
         "seed": seed,
         "size": size_name,
+        "features": history.feature_names,
         "duration_s": round(time.monotonic() - start_time),
         "failures": failures,
         "refusals": history.refusals,
@@ -476,10 +480,13 @@ def main() -> None:
     parser.add_argument("--definitions-only", action="store_true", help="generate no transforms or rebuilds")
     parser.add_argument("--several-files", action="store_true", help="publish several files with each `migrate`")
     parser.add_argument("--features", nargs="+", default=[], choices=[*FEATURES, "all"])
+    parser.add_argument("--features-per-history", type=int, help="consecutive seeds rotate through --features")
     parser.add_argument("--worker-count", type=int, default=2)
     parser.add_argument("--timeout-s", type=float, default=3600, help="no history starts after this many seconds")
     parser.add_argument("--keep", action="store_true", help="keep the directories of failed histories")
     options = parser.parse_args()
+    if options.features_per_history and not options.features:
+        parser.error("--features-per-history requires --features")
     if "all" in options.features:
         options.features = list(FEATURES)
     options.deadline = time.time() + options.timeout_s
