@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param results the result columns, with their aliases
  * @param sourceAlias the name with which {@code results} qualify the columns of {@code sourceName}
  * @param selection the joins, conditions and other clauses that decide which rows are copied
+ * @param isOrdered whether its only further clause is an ORDER BY
  * @param canMergeRows whether DISTINCT, OR IGNORE or OR REPLACE can omit rows
  */
 public record CopyStatement(
@@ -19,8 +20,7 @@ public record CopyStatement(
     List<List<Token>> results,
     String sourceName,
     String sourceAlias,
-    List<Token> selection,
-    boolean canMergeRows) {
+    List<Token> selection, boolean isOrdered, boolean canMergeRows) {
   private static final String[] JOIN_STARTS = {
     ",", "JOIN", "NATURAL", "LEFT", "RIGHT", "FULL", "INNER", "CROSS"
   };
@@ -92,7 +92,7 @@ public record CopyStatement(
             results,
             sourceName,
             alias,
-            cursor.hasNext() ? selection : List.of(),
+            cursor.hasNext() ? selection : List.of(), !cursor.hasNext() && !selection.isEmpty(),
             hasConflictAction || isDistinct));
   }
 

@@ -185,8 +185,10 @@ final class ResidualFootprint {
     return tokens.stream().anyMatch(token -> token.matches("NATURAL"))
         || IntStream.range(1, tokens.size())
             .anyMatch(
-                index ->
-                    tokens.get(index).matches("*")
-                        && tokens.get(index - 1).matchesAny("SELECT", "DISTINCT", "ALL", ",", "."));
-  }
+                index -> readsUnnamedColumn(tokens.get(index - 1), tokens.get(index))); }
+
+/** Matches {@code SELECT *}, {@code IN table} and {@code table.'column'}. */
+private static boolean readsUnnamedColumn(Token previous, Token token) {
+ return (token.matches("*") && previous.matchesAny("SELECT", "DISTINCT", "ALL", ",", ".")) || (previous.matches("IN") && !token.matches("(")) || (previous.matches(".") && token.type() == Token.Type.STRING);
+}
 }
