@@ -6,4 +6,4 @@
 - **Fix.** If the live column that replaces it is an exact copy, or another column has that name, the list uses the name of the
   replacing column. Otherwise it keeps the old name, because the value is unconverted.
 - **Cost.** None.
-- **Tests.** `repro/history/conflict_names_other_column.py`.
+- **Tests.** `ConflictTest`, `repro/history/conflict_names_other_column.py`.

@@ -630,6 +630,17 @@ class ConflictTest {
   }
 
   @Test
+  void followsRenameOfTransformedColumnWhoseNameIsReused() {
+    runConcurrently("UPDATE job SET note = 'a'", "UPDATE job SET note = 'b' WHERE id = 1");
+    fleet.publishMigration("UPDATE job SET note = trim(note)");
+    fleet.publishMigration("ALTER TABLE job RENAME note TO remark; ALTER TABLE job ADD note");
+    fleet.applyMigrations(ana);
+    new Conflicts(ana.getDatabase()).purgeConflicts(fleet.getEpochMillis());
+    assertThat(queryRows(ana, "SELECT column_name FROM syncline_conflicts"))
+        .containsExactly("'remark'");
+  }
+
+  @Test
   void followsRenamesAndIsPurged() {
     runConcurrently(
         "UPDATE topic SET reply_count = 5; UPDATE job SET note = 'a'",

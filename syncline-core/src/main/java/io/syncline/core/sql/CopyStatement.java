@@ -20,7 +20,9 @@ public record CopyStatement(
     List<List<Token>> results,
     String sourceName,
     String sourceAlias,
-    List<Token> selection, boolean isOrdered, boolean canMergeRows) {
+    List<Token> selection,
+    boolean isOrdered,
+    boolean canMergeRows) {
   private static final String[] JOIN_STARTS = {
     ",", "JOIN", "NATURAL", "LEFT", "RIGHT", "FULL", "INNER", "CROSS"
   };
@@ -92,7 +94,8 @@ public record CopyStatement(
             results,
             sourceName,
             alias,
-            cursor.hasNext() ? selection : List.of(), !cursor.hasNext() && !selection.isEmpty(),
+            cursor.hasNext() ? selection : List.of(),
+            !cursor.hasNext() && !selection.isEmpty(),
             hasConflictAction || isDistinct));
   }
 

@@ -101,8 +101,15 @@ public final class Expressions {
       return false;
     }
     Token previous = tokens.get(previousIndex);
-    if (previous.matchesAny("WHERE", "SELECT", "ON", "SET", "HAVING", "ALL", "RETURNING") || (previous.matches("BY") && previousIndex > 0 && tokens.get(previousIndex - 1).matchesAny("ORDER", "GROUP", "PARTITION")) || (previous.matchesAny("LIKE", "GLOB", "REGEXP", "MATCH") && followsOperand(tokens, previousIndex))) { return false; }
-return previous.matchesAny(")", "NULL", "ISNULL", "NOTNULL")
+    if (previous.matchesAny("WHERE", "SELECT", "ON", "SET", "HAVING", "ALL", "RETURNING")
+        || (previous.matches("BY")
+            && previousIndex > 0
+            && tokens.get(previousIndex - 1).matchesAny("ORDER", "GROUP", "PARTITION"))
+        || (previous.matchesAny("LIKE", "GLOB", "REGEXP", "MATCH")
+            && followsOperand(tokens, previousIndex))) {
+      return false;
+    }
+    return previous.matchesAny(")", "NULL", "ISNULL", "NOTNULL")
         || (previous.type() != Token.Type.SYMBOL
             && !RESERVED_WORDS.contains(SqlText.foldCase(previous.text())));
   }

@@ -6,6 +6,8 @@ import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.ColumnLineage;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
@@ -267,7 +269,23 @@ public final class Conflicts {
   }
 
   private static @Nullable String findColumnName(Table table, int columnId) {
-    return columnId > 0 ? table.getColumn(columnId).name() : null;
+    if (columnId <= 0) {
+      return null;
+    }
+    // An unconverted value keeps its old name, unless a live column has that.
+    String name = table.getColumn(columnId).name();
+    boolean isNameInUse =
+        table.getLiveColumns().stream().anyMatch(column -> SqlText.isSameName(column.name(), name));
+    ColumnLineage lineage = table.getLineage();
+    List<String> successorNames =
+        lineage.getDerivedColumns().stream()
+            .filter(
+                column ->
+                    lineage.replaces(column.id(), columnId)
+                        && (isNameInUse || lineage.isExactCopy(column.id())))
+            .map(Column::name)
+            .toList();
+    return successorNames.isEmpty() || successorNames.contains(name) ? name : successorNames.get(0);
   }
 
   private static Loss readLoss(Statement row) {

@@ -95,19 +95,22 @@ class LateEditListingTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"CREATE TABLE ranking(number INTEGER PRIMARY KEY, id); INSERT INTO ranking(id) SELECT id FROM customer ORDER BY price",
-"CREATE TEMP TABLE ranking AS SELECT id, price FROM customer ORDER BY 2; DELETE FROM customer WHERE id = (SELECT id FROM ranking WHERE rowid = 3)",
-"CREATE TEMP TABLE prices AS SELECT price FROM customer; DELETE FROM customer WHERE 150 IN prices",
-"ALTER TABLE customer RENAME price TO end; DELETE FROM customer WHERE end > 120; ALTER TABLE customer RENAME end TO price",
-"ALTER TABLE customer RENAME price TO match; DELETE FROM customer WHERE 150 LIKE match; ALTER TABLE customer RENAME match TO price",
-"DELETE FROM customer WHERE customer.'price' > 120"})
-void listsWriteOfIndirectlyReadColumn(String sql) {
- fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150 WHERE id = 2");
- fleet.migrate(sql);
- assertListedValues("missed_migration [2] {price=150}");
-}
+  @ValueSource(
+      strings = {
+        "CREATE TABLE ranking(number INTEGER PRIMARY KEY, id); INSERT INTO ranking(id) SELECT id FROM customer ORDER BY price",
+        "CREATE TEMP TABLE ranking AS SELECT id, price FROM customer ORDER BY 2; DELETE FROM customer WHERE id = (SELECT id FROM ranking WHERE rowid = 3)",
+        "CREATE TEMP TABLE prices AS SELECT price FROM customer; DELETE FROM customer WHERE 150 IN prices",
+        "ALTER TABLE customer RENAME price TO end; DELETE FROM customer WHERE end > 120; ALTER TABLE customer RENAME end TO price",
+        "ALTER TABLE customer RENAME price TO match; DELETE FROM customer WHERE 150 LIKE match; ALTER TABLE customer RENAME match TO price",
+        "DELETE FROM customer WHERE customer.'price' > 120"
+      })
+  void listsWriteOfIndirectlyReadColumn(String sql) {
+    fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150 WHERE id = 2");
+    fleet.migrate(sql);
+    assertListedValues("missed_migration [2] {price=150}");
+  }
 
-@Test
+  @Test
   void listsWriteOfColumnThatLongStatementReads() {
     fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150 WHERE id = 2");
     fleet.migrate(

@@ -121,15 +121,22 @@ class MigrationKeyTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"DELETE FROM state;", "DROP TABLE state; CREATE TABLE state(id INTEGER PRIMARY KEY, name TEXT);"})
-void refilledTableReusesDeletedKeys(String clearSql) {
- fleet.migrate("CREATE TABLE state(id INTEGER PRIMARY KEY, name TEXT); INSERT INTO state(name) VALUES ('open'), ('obsolete')");
- fleet.editRows(fleet.headquarters, "DELETE FROM state WHERE id = 2");
- fleet.migrate(clearSql + "INSERT INTO state(name) VALUES ('a'); CREATE INDEX state_name ON state(name); INSERT INTO state(name) VALUES ('b'), ('c')");
- assertRows("SELECT id || name FROM state ORDER BY id", "'1a'", "'2b'", "'3c'");
-}
+  @ValueSource(
+      strings = {
+        "DELETE FROM state;",
+        "DROP TABLE state; CREATE TABLE state(id INTEGER PRIMARY KEY, name TEXT);"
+      })
+  void refilledTableReusesDeletedKeys(String clearSql) {
+    fleet.migrate(
+        "CREATE TABLE state(id INTEGER PRIMARY KEY, name TEXT); INSERT INTO state(name) VALUES ('open'), ('obsolete')");
+    fleet.editRows(fleet.headquarters, "DELETE FROM state WHERE id = 2");
+    fleet.migrate(
+        clearSql
+            + "INSERT INTO state(name) VALUES ('a'); CREATE INDEX state_name ON state(name); INSERT INTO state(name) VALUES ('b'), ('c')");
+    assertRows("SELECT id || name FROM state ORDER BY id", "'1a'", "'2b'", "'3c'");
+  }
 
-private void assertRows(String query, String... expectedRows) {
+  private void assertRows(String query, String... expectedRows) {
     for (Replica site : fleet.replicas) {
       assertThat(TestSite.queryRows(site.getDatabase(), query)).containsExactly(expectedRows);
     }

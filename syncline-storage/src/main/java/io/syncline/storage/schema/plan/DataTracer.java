@@ -208,11 +208,13 @@ final class DataTracer {
         .filter(
             result -> selectionNames.contains(foldCase(result.get(result.size() - 1).getName())))
         .forEach(result -> footprint.addReads(source, result));
-    boolean hasResidualColumn = target.getInfo().getStoredColumns().stream().anyMatch(column -> target.getState(column.name()).isResidual());
-if (copy.isOrdered() && (hasResidualColumn || target.getInfo().key().isEmpty())) {
-  footprint.addAllColumns(source); // The order decides the assigned keys and rowids.
-}
-if (!copy.selection().isEmpty() || target.hasResidualRows() || hasResidualColumn) {
+    boolean hasResidualColumn =
+        target.getInfo().getStoredColumns().stream()
+            .anyMatch(column -> target.getState(column.name()).isResidual());
+    if (copy.isOrdered() && (hasResidualColumn || target.getInfo().key().isEmpty())) {
+      footprint.addAllColumns(source); // The order decides the assigned keys and rowids.
+    }
+    if (!copy.selection().isEmpty() || target.hasResidualRows() || hasResidualColumn) {
       footprint.addReads(source, copy.selection());
       footprint.addReads(copy.selection());
     }

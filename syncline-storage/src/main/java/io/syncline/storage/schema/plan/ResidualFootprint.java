@@ -184,11 +184,13 @@ final class ResidualFootprint {
   private static boolean readsAllColumns(List<Token> tokens) {
     return tokens.stream().anyMatch(token -> token.matches("NATURAL"))
         || IntStream.range(1, tokens.size())
-            .anyMatch(
-                index -> readsUnnamedColumn(tokens.get(index - 1), tokens.get(index))); }
+            .anyMatch(index -> readsUnnamedColumn(tokens.get(index - 1), tokens.get(index)));
+  }
 
-/** Matches {@code SELECT *}, {@code IN table} and {@code table.'column'}. */
-private static boolean readsUnnamedColumn(Token previous, Token token) {
- return (token.matches("*") && previous.matchesAny("SELECT", "DISTINCT", "ALL", ",", ".")) || (previous.matches("IN") && !token.matches("(")) || (previous.matches(".") && token.type() == Token.Type.STRING);
-}
+  /** Matches {@code SELECT *}, {@code IN table} and {@code table.'column'}. */
+  private static boolean readsUnnamedColumn(Token previous, Token token) {
+    return (token.matches("*") && previous.matchesAny("SELECT", "DISTINCT", "ALL", ",", "."))
+        || (previous.matches("IN") && !token.matches("("))
+        || (previous.matches(".") && token.type() == Token.Type.STRING);
+  }
 }

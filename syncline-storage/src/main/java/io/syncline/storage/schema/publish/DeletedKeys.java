@@ -52,7 +52,8 @@ final class DeletedKeys {
    * tableName} is or replaces at any point of the script, or 0.
    */
   long findMaxKey(String tableName) {
-    return maxKeysByTable.computeIfAbsent(foldCase(tableName),
+    return maxKeysByTable.computeIfAbsent(
+        foldCase(tableName),
         name ->
             getAliases(name).stream()
                 .flatMap(alias -> replica.getCatalog().findLiveTable(alias).stream())
@@ -64,17 +65,22 @@ final class DeletedKeys {
   }
 
   /**
- * Records that the script assigns a key in the empty table {@code tableName}. If it has removed the
- * table's rows, it numbers them anew as SQLite does, and deleted keys no longer count.
- */
-void recordFirstKey(String tableName) {
-  Set<String> aliases = getAliases(tableName);
-  if (aliases.stream().flatMap(alias -> replica.getCatalog().findLiveTable(alias).stream()).anyMatch(table -> database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.getName()) + " LIMIT 1") != 0)) {
-    aliases.forEach(alias -> maxKeysByTable.put(alias, 0L));
+   * Records that the script assigns a key in the empty table {@code tableName}. If it has removed
+   * the table's rows, it numbers them anew as SQLite does, and deleted keys no longer count.
+   */
+  void recordFirstKey(String tableName) {
+    Set<String> aliases = getAliases(tableName);
+    if (aliases.stream()
+        .flatMap(alias -> replica.getCatalog().findLiveTable(alias).stream())
+        .anyMatch(
+            table ->
+                database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.getName()) + " LIMIT 1")
+                    != 0)) {
+      aliases.forEach(alias -> maxKeysByTable.put(alias, 0L));
+    }
   }
-}
 
-private void addRename(String oldName, String newName) {
+  private void addRename(String oldName, String newName) {
     Set<String> aliases = new HashSet<>(getAliases(oldName));
     aliases.addAll(getAliases(newName));
     aliases.forEach(name -> aliasesByName.put(name, aliases));

@@ -17,8 +17,9 @@ import org.sqlite.Function;
 
 /**
  * Chooses each rowid that a script assigns on a plain database before the row is inserted, so that
- * triggers see its final key. No site can assign the same key, and no deleted row had it unless the script refills the table. Below
- * {@link KeyLayout#MIN_ASSIGNED_KEY} the keys are consecutive, as in SQLite.
+ * triggers see its final key. No site can assign the same key, and no deleted row had it unless the
+ * script refills the table. Below {@link KeyLayout#MIN_ASSIGNED_KEY} the keys are consecutive, as
+ * in SQLite.
  */
 final class KeyRunAllocator {
   /** No site has this id, so its key runs are free for migrations. */
@@ -91,8 +92,11 @@ final class KeyRunAllocator {
     @Override
     protected void xFunc() throws SQLException {
       String tableName = value_text(0);
-      if (value_long(1) == 0) { deletedKeys.recordFirstKey(tableName); lastKeysByTable.put(tableName, deletedKeys.findMaxKey(tableName)); }
-long maxKey = Math.max(value_long(1), lastKeysByTable.getOrDefault(tableName, 0L));
+      if (value_long(1) == 0) {
+        deletedKeys.recordFirstKey(tableName);
+        lastKeysByTable.put(tableName, deletedKeys.findMaxKey(tableName));
+      }
+      long maxKey = Math.max(value_long(1), lastKeysByTable.getOrDefault(tableName, 0L));
       long key =
           maxKey < KeyLayout.MIN_ASSIGNED_KEY || KeyLayout.isKeyOfSite(maxKey + 1, KEY_OWNER_ID)
               ? maxKey + 1
