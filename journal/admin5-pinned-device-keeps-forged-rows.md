@@ -5,8 +5,9 @@
   showing rows that only a revoked depot had.
 - **Cause.** The only way to remove them replaced the whole replica with a snapshot of the same version.
 - **Fix.** Partial. Such a device reports the unconfirmed edits as a rebuild does, and `UnverifiedWriteRemover` undoes them with
-  the snapshot's values, by column id. It undoes none if a previous value is dropped or hidden by an unapplied edit: the simulator
+  the snapshot's values, by column id. A dropped column gets its default. It undoes none if the table or a transformed column is dropped, or a previous value is hidden by an unapplied edit: the simulator
   showed that taking that edit's value applies it partly. The rebuild stays due and reported, also because a forged value can lack
   a timestamp.
 - **Cost.** Up to three more snapshot downloads for each revocation.
-- **Tests.** `RevokedDepotTest`, `repro/limits/pinned_device_keeps_revoked_rows.py`.
+- **Tests.** `RevokedDepotTest`, `repro/limits/pinned_device_keeps_revoked_rows.py`, `repro/limits/pinned_device_keeps_revoked_dropped_value.py`.
+  `repro/limits/pinned_device_keeps_revoked_replaced_value.py` is expected to fail.

@@ -6,10 +6,10 @@
 
 **Cause.** Rows whose clocks were discarded counted as never edited.
 
-**Fix.** A device first moves its horizon past its last write, so a late edit waits for a depot's row clocks.
+**Fix.** A device, also a pinned one, first moves its horizon past its last write, so a late edit waits for a depot's row clocks.
 
-**Open.** A depot keeps its horizon, because devices need its history. The horizon cannot move on a device that is pinned behind a migration, or past unsent edits.
+**Open.** A depot keeps its horizon, because devices need its history. The horizon cannot move past unsent edits.
 
-**Cost.** That device collects the row clocks of all tables, and needs a depot for each edit made before then.
+**Cost.** That device collects the row clocks of all tables, and needs a depot for each edit made before then. On a pinned device, such an edit of a dropped table waits for the unpin.
 
-**Tests.** `repro/limits/late_edit_wins_without_clock_block.py`. `repro/limits/late_edit_wins_on_pinned_device.py` is expected to fail.
+**Tests.** `repro/limits/late_edit_wins_without_clock_block.py`, `repro/limits/late_edit_wins_on_pinned_device.py`. `repro/limits/late_edit_wins_on_depot.py` is expected to fail.

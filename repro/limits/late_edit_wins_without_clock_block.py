@@ -13,7 +13,7 @@ CREATE TRIGGER local_audit_job AFTER UPDATE ON job BEGIN INSERT INTO local_audit
 """
 
 
-def merge_beside_corrupt_block(fleet: Fleet, is_control: bool) -> None:
+def merge_beside_corrupt_block(fleet: Fleet, is_control: bool, is_pinned: bool = False) -> None:
     fleet.start_headquarters(JOB_SCHEMA_SQL)
     fleet.add_devices("a", "late")
     fleet.execute_sql("late", "UPDATE job SET note = 'earlier' WHERE id = 1")
@@ -21,6 +21,9 @@ def merge_beside_corrupt_block(fleet: Fleet, is_control: bool) -> None:
     sync_until_note(fleet, "a", "later")
     fleet.sync_device("late")
     fleet.execute_sql("a", AUDIT_SQL)
+    if is_pinned:
+        fleet.run_command("pin", "a", "1")
+        fleet.publish_migration("CREATE TABLE extra(id INTEGER PRIMARY KEY)")
     if not is_control:  # The trigger, in place of a damaged sector.
         fleet.execute_sql("a", "UPDATE _syncline_clock_block SET block = zeroblob(length(block))")
     for command in "sync", "compare", "sync":
@@ -32,4 +35,5 @@ def merge_beside_corrupt_block(fleet: Fleet, is_control: bool) -> None:
     )
 
 
-run_scenario(merge_beside_corrupt_block)
+if __name__ == "__main__":
+    run_scenario(merge_beside_corrupt_block)

@@ -7,7 +7,7 @@ from history.support import JOB_SCHEMA_SQL, NOTE_SQL, stop_server
 from replication.support import try_sync
 
 
-def rebuild_pinned_laptop(fleet: Fleet, is_control: bool) -> None:
+def rebuild_pinned_laptop(fleet: Fleet, is_control: bool, is_replaced: bool = False) -> None:
     fleet.start_headquarters(JOB_SCHEMA_SQL)
     fleet.add_depot("north")
     fleet.add_devices("a")
@@ -18,9 +18,13 @@ def rebuild_pinned_laptop(fleet: Fleet, is_control: bool) -> None:
     fleet.kill_server("north")
     fleet.start_server("hq")
     fleet.run_command("revoke", "hq", "north")
-    fleet.publish_migration("ALTER TABLE job ADD price INTEGER;" if is_control else "ALTER TABLE job DROP note;")
+    is_dropped = not is_control and not is_replaced
+    fleet.publish_migration("ALTER TABLE job DROP note;" if is_dropped else "ALTER TABLE job ADD price INTEGER;")
+    if is_replaced and not is_control:
+        fleet.execute_sql("hq", "UPDATE job SET note = 'priced', price = 1 WHERE id = 1")
     results = [try_sync(fleet, "a") for _ in range(3)]
     check_true(fleet.query_rows("a", NOTE_SQL) != [("only north",)], f"a keeps the note ({results[-1].stderr})")
 
 
-run_scenario(rebuild_pinned_laptop)
+if __name__ == "__main__":
+    run_scenario(rebuild_pinned_laptop)

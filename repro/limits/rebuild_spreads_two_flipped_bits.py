@@ -7,8 +7,10 @@ from history.support import JOB_SCHEMA_SQL, NOTE_SQL, stop_server
 from replication.support import try_sync
 
 
-def load_damaged_snapshot(fleet: Fleet, is_control: bool) -> None:
+def load_damaged_snapshot(fleet: Fleet, is_control: bool, migration_sql: str = "") -> None:
     fleet.start_headquarters(JOB_SCHEMA_SQL)
+    if migration_sql:
+        fleet.publish_migration(migration_sql)
     fleet.add_depot("north")
     fleet.add_devices("a", "b")
     fleet.sync_all("north")
@@ -34,4 +36,5 @@ def load_damaged_snapshot(fleet: Fleet, is_control: bool) -> None:
     fleet.check_all_devices(NOTE_SQL, [("new",)])
 
 
-run_scenario(load_damaged_snapshot)
+if __name__ == "__main__":
+    run_scenario(load_damaged_snapshot)

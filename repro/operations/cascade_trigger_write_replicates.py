@@ -6,22 +6,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, run_scenario
-from support import JOB_SQL
+from support import JOB_SQL, REBUILD_SQL
 
 LINE_SQL = """
 CREATE TABLE line(id INTEGER PRIMARY KEY, job_id INTEGER REFERENCES job(id) ON DELETE CASCADE);
 INSERT INTO line VALUES (1, 1), (2, 2);
 CREATE TABLE stock(id INTEGER PRIMARY KEY, quantity INTEGER);
 INSERT INTO stock VALUES (1, 100);
-"""
-REBUILD_SQL = """
-PRAGMA foreign_keys = ON; PRAGMA legacy_alter_table = ON;
-BEGIN;
-CREATE TABLE new_job(id INTEGER PRIMARY KEY, state TEXT, price INTEGER);
-INSERT INTO new_job SELECT * FROM job;
-DROP TABLE job;
-ALTER TABLE new_job RENAME TO job;
-COMMIT;
 """
 
 

@@ -6,21 +6,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
-from support import JOB_SQL
-
-LINE_SQL = """
-CREATE TABLE line(id INTEGER PRIMARY KEY, job_id INTEGER REFERENCES job(id) ON DELETE CASCADE);
-INSERT INTO line VALUES (1, 1), (2, 2);
-"""
-REBUILD_SQL = """
-PRAGMA foreign_keys = ON; PRAGMA legacy_alter_table = ON;
-BEGIN;
-CREATE TABLE new_job(id INTEGER PRIMARY KEY, state TEXT, price INTEGER);
-INSERT INTO new_job SELECT * FROM job;
-DROP TABLE job;
-ALTER TABLE new_job RENAME TO job;
-COMMIT;
-"""
+from support import JOB_SQL, LINE_SQL, REBUILD_SQL
 
 
 def rebuild_parent_twice(fleet: Fleet, is_control: bool) -> None:

@@ -12,6 +12,37 @@ JOB_SQL = """
 CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, price INTEGER);
 INSERT INTO job VALUES (1, 'new', 10), (2, 'new', 20);
 """
+LINE_SQL = """
+CREATE TABLE line(id INTEGER PRIMARY KEY, job_id INTEGER REFERENCES job(id) ON DELETE CASCADE);
+INSERT INTO line VALUES (1, 1), (2, 2);
+"""
+REBUILD_SQL = """
+PRAGMA foreign_keys = ON; PRAGMA legacy_alter_table = ON;
+BEGIN;
+CREATE TABLE new_job(id INTEGER PRIMARY KEY, state TEXT, price INTEGER);
+INSERT INTO new_job SELECT * FROM job;
+DROP TABLE job;
+ALTER TABLE new_job RENAME TO job;
+COMMIT;
+"""
+RESTOCK_SQL = """
+CREATE TABLE stock(id INTEGER PRIMARY KEY, quantity INTEGER);
+INSERT INTO stock VALUES (1, 100);
+CREATE TRIGGER restock AFTER DELETE ON line BEGIN UPDATE stock SET quantity = quantity + 5; END;
+"""
+
+
+def check_cascade_increment(fleet: Fleet, is_control: bool, write_sql: str, expected_quantity: int) -> None:
+    """Run `write_sql` after a cascade whose trigger increments stock.quantity, or in the control before it."""
+    fleet.start_headquarters(JOB_SQL + LINE_SQL + RESTOCK_SQL)
+    fleet.add_devices("a", "b")
+    for sql in (write_sql, REBUILD_SQL) if is_control else (REBUILD_SQL, write_sql):
+        fleet.execute_sql("a", sql)
+    result = fleet.run_command("repair", "a", expected_code=None)
+    fleet.sync_all()
+    fleet.check_all_devices("SELECT id FROM line", [(1,), (2,)])
+    if result.returncode == 0 or "stock" not in result.stdout + result.stderr:
+        fleet.check_all_devices("SELECT quantity FROM stock", [(expected_quantity,)])
 
 
 def drop_capture_triggers(fleet: Fleet, site: str, table_name: str) -> None:

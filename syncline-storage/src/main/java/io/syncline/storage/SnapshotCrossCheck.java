@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a snapshot from silently overwriting the last intact copy of a value. Two values with one
@@ -46,6 +47,9 @@ final class SnapshotCrossCheck {
   private final Catalog catalog;
   private final Clock clock;
   private boolean isRebuild;
+
+  /** False if a collected timestamp can be that of an edit which only one side has. */
+  private boolean hasCommonHistory;
 
   /** The rows that a depot should check against its log. */
   private final Map<RowReference, List<Dispute>> disputesByRow = new TreeMap<>();
@@ -99,10 +103,11 @@ final class SnapshotCrossCheck {
       replica.runWithoutFsync(() -> replica.getOutbox().reconcileRows(catalog));
       database.callInSnapshot(
           () -> {
-            // Otherwise a collected timestamp can be that of an edit which only one side has.
-            if (new Collector(database, schema, replica.getOutbox(), clock)
-                    .chooseSnapshotMode(snapshot)
-                != Collector.SnapshotMode.REPLACE) {
+            hasCommonHistory =
+                new Collector(database, schema, replica.getOutbox(), clock)
+                        .chooseSnapshotMode(snapshot)
+                    != Collector.SnapshotMode.REPLACE;
+            if (hasCommonHistory || isRebuild) {
               snapshot.callInSnapshot(
                   () -> {
                     CommonHistory history = new CommonHistory(database, snapshot);
@@ -145,20 +150,62 @@ final class SnapshotCrossCheck {
           RowState state = states.readState(table, row.key());
           RowState other =
               snapshotStates.readState(snapshotCatalog.getTable(row.tableId()), row.key());
-          RowState edits = states.findUnsealedEdits(row);
-          for (Cell cell :
-              state.isVisible() && other.isVisible() ? state.cells() : List.<Cell>of()) {
-            Cell otherCell = other.findCell(cell.columnId());
-            if (otherCell != null
-                && (edits == null
-                    || (edits.deleteTime() == null && edits.findCell(cell.columnId()) == null))
-                && isDisputed(table.getColumn(cell.columnId()), cell, otherCell, history)) {
-              addDispute(row, cell, otherCell, history);
-            }
+          if (state.isVisible() && other.isVisible()) {
+            compareCells(row, state, other, states.findUnsealedEdits(row), history);
           }
         }
       }
     }
+  }
+
+  private void compareCells(
+      RowReference row,
+      RowState state,
+      RowState other,
+      @Nullable RowState edits,
+      CommonHistory history) {
+    for (Cell cell : state.cells()) {
+      Column column = catalog.getTable(row.tableId()).getColumn(cell.columnId());
+      Cell otherCell = other.findCell(cell.columnId());
+      if (otherCell == null || column.isDropped() || !isDisputed(cell, otherCell, history)) {
+        continue;
+      }
+      // A write of another column can change a transformed value.
+      boolean isComparable =
+          column.derivation() != null
+              ? edits == null
+                  && containsWrites(state, other, history)
+                  && containsWrites(other, state, history)
+              : edits == null
+                  || (edits.deleteTime() == null && edits.findCell(column.id()) == null);
+      boolean isDated =
+          column.derivation() == null
+              && cell.timestamp().clock() != 0
+              && cell.timestamp().equals(otherCell.timestamp());
+      if (isComparable && (hasCommonHistory || isDated)) {
+        addDispute(row, cell, otherCell, history);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the replica of {@code row} has certainly merged each write of {@code other}.
+   */
+  private static boolean containsWrites(RowState row, RowState other, CommonHistory history) {
+    return other.cells().stream()
+        .allMatch(
+            write -> {
+              Timestamp time = write.timestamp();
+              Cell cell = row.findCell(write.columnId());
+              return cell != null && cell.timestamp().equals(time)
+                  ? history.hasSiteMerged(time)
+                  : history.findDelivery(time) == Delivery.COMMON && !isBound(time);
+            });
+  }
+
+  /** A timestamp with site id 0, other than time zero, is only a bound. */
+  private static boolean isBound(Timestamp time) {
+    return time.siteId() == 0 && time.clock() != 0;
   }
 
   private void addDispute(RowReference row, Cell cell, Cell other, CommonHistory history) {
@@ -167,22 +214,22 @@ final class SnapshotCrossCheck {
     // A clone can write another value with the same timestamp, and the greater one wins.
     boolean canLoseTie =
         cell.requireValue().compareTo(other.requireValue()) < 0 && !history.hasSiteMerged(time);
-    // A timestamp with site id 0, other than time zero, is only a bound.
-    if (!canLoseTie && (time.siteId() != 0 || time.clock() == 0)) {
+    boolean isTransformed =
+        catalog.getTable(row.tableId()).getColumn(cell.columnId()).derivation() != null;
+    if (!canLoseTie && !isBound(time) && !isBound(other.timestamp())) {
       disputes.add(
           new Dispute(
               cell.requireValue(),
               new Cell(cell.columnId(), time, other.value()),
-              cell.timestamp().equals(other.timestamp())
+              !isTransformed
+                  && cell.timestamp().equals(other.timestamp())
                   && (!isRebuild
                       || BitErrors.differsInOneBit(cell.requireValue(), other.requireValue()))));
     }
   }
 
-  private static boolean isDisputed(Column column, Cell cell, Cell other, CommonHistory history) {
-    return !column.isDropped()
-        && column.derivation() == null
-        && !Objects.equals(cell.value(), other.value())
+  private static boolean isDisputed(Cell cell, Cell other, CommonHistory history) {
+    return !Objects.equals(cell.value(), other.value())
         && (cell.timestamp().equals(other.timestamp())
             || (history.findDelivery(cell.timestamp()) == Delivery.COMMON
                 && history.findDelivery(other.timestamp()) == Delivery.COMMON));

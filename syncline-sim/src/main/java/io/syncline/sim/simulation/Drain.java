@@ -24,6 +24,9 @@ final class Drain {
 
   private static final long PASS_DELAY_MILLIS = 1_000;
 
+  /** By this pass, each depot has had a minute for its comparison. */
+  private static final int FIRST_DECISION_PASS_INDEX = 11;
+
   /**
    * A wrong depot and a device that are fast by the same amount can produce a batch that all others
    * defer. Only a run with a wrong depot gets this much time for it, halfway through.
@@ -33,8 +36,14 @@ final class Drain {
   private final SimulatedFleet fleet;
   private final HistoryRecorder recorder;
   private final FaultInjector injector;
+  private final boolean truncatesLogs;
 
-  Drain(SimulatedFleet fleet, HistoryRecorder recorder, FaultInjector injector) {
+  Drain(
+      SimulatedFleet fleet,
+      HistoryRecorder recorder,
+      FaultInjector injector,
+      boolean truncatesLogs) {
+    this.truncatesLogs = truncatesLogs;
     this.fleet = fleet;
     this.recorder = recorder;
     this.injector = injector;
@@ -56,11 +65,27 @@ final class Drain {
       if (obstacle == null) {
         return;
       }
+      if (truncatesLogs && passIndex >= FIRST_DECISION_PASS_INDEX) {
+        injector.getMembers().stream()
+            .filter(site -> site.isRunning() && site.hasReplica())
+            .forEach(this::resolveDifference);
+      }
     }
     recorder
         .getHistory()
         .failures()
         .add(Text.format("not drained after %d passes: %s", MAX_PASS_COUNT, obstacle));
+  }
+
+  /** Decides a difference that {@code site} lists. Only a truncated log makes that necessary. */
+  private void resolveDifference(SimulatedSite site) {
+    ReferenceRow.findResolution(site.getDatabase())
+        .ifPresent(
+            resolution -> {
+              fleet.getScheduler().getTrace().recordStep(site + " compares with " + resolution);
+              recorder.getHistory().addToCounter("decision " + resolution, 1);
+              fleet.awaitResult(site.compareContents(resolution).handle((result, failure) -> true));
+            });
   }
 
   /** Revoked devices sync too, as a last attempt to get in. */

@@ -54,8 +54,7 @@ record RunProfile(
             .setRingCount(chooseValue(random, 1, 3))
             .setMaxRangeBytes(chooseValue(random, 100, 1_000, SyncSettings.DEFAULT.maxRangeBytes()))
             .setMaxDeviceCount(chooseValue(random, 1_000, 1_000, 1_000, 2));
-    // A snapshot can copy a flipped bit to a majority of sites, and only the log then refutes it.
-    if (random.nextInt(3) == 0 && !faults.contains(Fault.FLIPPED_BIT)) {
+    if (random.nextInt(3) == 0) {
       settings.setRetentionMillis(chooseValue(random, 0, 5_000, 20_000));
     }
     if (random.nextInt(4) == 0 && !losesOnlyDepot) {

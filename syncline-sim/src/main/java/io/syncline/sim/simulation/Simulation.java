@@ -11,6 +11,7 @@ import io.syncline.sim.simulation.fleet.SiteListener;
 import io.syncline.sim.simulation.runtime.Trace;
 import io.syncline.sim.simulation.workload.VersionRows;
 import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Futures;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,6 +73,7 @@ final class Simulation implements SiteListener {
   }
 
   private void runFleet() {
+    long startMillis = fleet.getScheduler().getEpochMillis();
     fleet.setListener(this);
     FaultInjector injector = new FaultInjector(fleet, recorder);
     injector.startSites();
@@ -83,7 +85,11 @@ final class Simulation implements SiteListener {
       fleet.getScheduler().runFor(random.nextInt(maxDelayMillis));
       injector.endFaults(FAULT_END_PROBABILITY);
     }
-    new Drain(fleet, recorder, injector).drainFleet();
+    long retentionMillis = profile.settings().retentionMillis();
+    boolean truncatesLogs =
+        retentionMillis < SyncSettings.DEFAULT.retentionMillis()
+            || retentionMillis < fleet.getScheduler().getEpochMillis() - startMillis;
+    new Drain(fleet, recorder, injector, truncatesLogs).drainFleet();
     recorder.recordFinalState(injector.getMembers());
     for (SimulatedSite site : injector.getMembers()) {
       if (site.hasReplica()) {

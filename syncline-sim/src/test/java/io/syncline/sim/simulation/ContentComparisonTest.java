@@ -9,6 +9,7 @@ import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.integrity.Resolution;
@@ -128,6 +129,24 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
       assertThat(readDifferences(laptop)).contains("job ['a'] 1 \"state\" = 'value-0'");
     }
     assertThat(readJobs(laptop)).isEqualTo(readJobs(headquarters)).contains("a=value-0");
+  }
+
+  @Test
+  void replacementHoldsValueOnlyIfItsTimestampIsUncollected() {
+    Path file = directory.resolve("snapshot.db");
+    fleet.skipTime(Duration.ofDays(21));
+    commitSql(headquarters, "UPDATE job SET state = 'intact' WHERE id = 'a'");
+    syncAndCompare(laptop);
+    writeWithoutCapture(headquarters, "UPDATE job SET state = 'damaged'");
+    headquarters.getReplica().writeSnapshot(file);
+    // The snapshot now lacks the edits whose timestamps the laptop has collected.
+    try (Database snapshot = Database.createWithRollbackJournal(file)) {
+      snapshot.execute("DELETE FROM _syncline_vector");
+    }
+
+    laptop.getReplica().rebuildFromSnapshot(file, () -> {});
+
+    checkListedValue(laptop, "intact", false);
   }
 
   @Test
@@ -445,6 +464,31 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     }
     assertThat(syncAndCompare(laptop).problem()).isNull();
     assertThat(readJobs(laptop)).contains("a=value-0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "21, false"})
+  void snapshotWithLateInputOfTransformCausesNoDifference(int dayCount, boolean isOwnEdit) {
+    SimulatedSite tablet = addDevice("tablet");
+    commitSql(isOwnEdit ? laptop : tablet, "UPDATE job SET state = 'late' WHERE id = 'a'");
+    fleet.awaitResult(
+        fleet.publishMigration(headquarters, replica -> "UPDATE job SET state = upper(state)"));
+    Path file = directory.resolve("snapshot.db");
+    if (isOwnEdit) {
+      headquarters.getReplica().writeSnapshot(file);
+    }
+    fleet.skipTime(Duration.ofDays(dayCount));
+    fleet.getScheduler().runFor(10_000);
+    syncAndCompare(laptop);
+    syncAndCompare(tablet);
+    if (!isOwnEdit) {
+      headquarters.getReplica().writeSnapshot(file);
+    }
+
+    laptop.getReplica().mergeSnapshot(file);
+
+    assertThat(readDifferences(laptop)).isEmpty();
+    assertThat(readJobs(laptop)).contains("a=LATE");
   }
 
   @Test

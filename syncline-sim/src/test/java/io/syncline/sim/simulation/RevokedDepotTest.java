@@ -249,6 +249,20 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
   }
 
   @Test
+  void pinnedDeviceRemovesForgedWritesOfDroppedColumn() {
+    device.getReplica().getSchema().setPin(1);
+    revokeStolenDepot();
+    receiveForgedEdits();
+    fleet.awaitResult(
+        fleet.publishMigration(headquarters, replica -> "ALTER TABLE job DROP state"));
+
+    assertThat(syncDevice(device, headquarters).pullProblem()).contains("revoked depot", "pin");
+
+    assertThat(queryStrings(device, "SELECT id FROM job WHERE state IS NOT 'forged' ORDER BY id"))
+        .containsExactly("j1", "j2");
+  }
+
+  @Test
   void removesForgedWritesAlthoughAnOwnBatchIsDeleted() {
     revokeStolenDepot();
     receiveForgedEdits();

@@ -123,6 +123,16 @@ public final class Collector {
     moveHorizon(target.limitTo(limit).raiseTo(current), limit);
   }
 
+  /**
+   * Moves the horizon past every merged write that precedes the unsent edits, even on a site that
+   * stays below the latest schema version. Call it in a transaction, before row clocks are
+   * discarded.
+   */
+  public void advanceHorizonToLimit() {
+    Horizon limit = findLimit(database).raiseTo(Horizon.readHorizon(database));
+    moveHorizon(limit, limit);
+  }
+
   /** Rounds down to a millisecond, by which a {@code ReplacedTime} is recognized as a horizon. */
   private void moveHorizon(Horizon horizon, Horizon limit) {
     long horizonClock = horizon.clock() & ~Timestamp.MAX_COUNTER;

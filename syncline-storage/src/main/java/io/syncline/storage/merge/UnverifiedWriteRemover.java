@@ -30,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -57,8 +58,8 @@ final class UnverifiedWriteRemover {
   }
 
   /**
-   * Fails if the snapshot has dropped a replaced value, or replaced it by an edit that the site has
-   * not applied.
+   * Fails if the snapshot has dropped the table or the transformed column of a replaced value, or
+   * replaced it by an edit that the site has not applied.
    */
   MergeResult removeWrites() {
     if (snapshotCatalog.getVersion() < catalog.getVersion()) {
@@ -176,6 +177,12 @@ final class UnverifiedWriteRemover {
             && !column.isDropped()
             && snapshotTable.getColumn(column.id()).isDropped()
             && (cell == null || column.derivation() != null);
+    if (isValueDropped && column.derivation() == null) {
+      // No site that has migrated has a value, and the migration will drop this one too.
+      return Optional.of(
+          new Cell(
+              column.id(), Objects.requireNonNull(source.insertTime()), column.getFallbackValue()));
+    }
     checkRecoverable(
         !isValueDropped && (cell == null || isApplied(cell.timestamp())), table, source.key());
     return Optional.ofNullable(cell);

@@ -18,8 +18,8 @@ import io.syncline.sync.wire.ProtocolException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -98,17 +98,23 @@ final class ComparisonMessages {
   }
 
   /**
-   * Adds to {@code answer}, which encodes {@code version}, the omitted values that the peer lacks.
+   * Adds to {@code answer}, which encodes {@code version}, the omitted values that the peer lacks,
+   * as many as fit in {@link #MAX_FRAGMENTED_VERSION_BYTES}.
    */
   static void addMissingValues(
       ComparedRow.Builder answer, RowVersion version, ComparedRow peerRow) {
-    Map.copyOf(answer.getOmittedValueHashesMap())
-        .forEach(
-            (index, hash) -> {
-              if (!hash.equals(peerRow.getOmittedValueHashesMap().get(index))) {
-                answer.removeOmittedValueHashes(index);
-              }
-            });
+    // An encoded value has a header of less than 16 bytes.
+    long byteCount = answer.getPartialVersion().size() + 16L * answer.getOmittedValueHashesCount();
+    for (int index : new TreeSet<>(answer.getOmittedValueHashesMap().keySet())) {
+      long valueByteCount = Objects.requireNonNull(version.values()).get(index).getByteCount();
+      if (!answer
+              .getOmittedValueHashesOrThrow(index)
+              .equals(peerRow.getOmittedValueHashesMap().get(index))
+          && byteCount + valueByteCount <= MAX_FRAGMENTED_VERSION_BYTES) {
+        answer.removeOmittedValueHashes(index);
+        byteCount += valueByteCount;
+      }
+    }
     setPartialVersion(answer, version, MAX_FRAGMENTED_VERSION_BYTES);
   }
 
@@ -150,6 +156,15 @@ final class ComparisonMessages {
    * send.
    */
   static @Nullable RowVersion decodeVersion(RowVersion own, ComparedRow row) {
+    return decodeVersion(own, row, /* isIncompleteAccepted= */ false);
+  }
+
+  /**
+   * With {@code isIncompleteAccepted}, the value of {@code own}, or else the column's fallback
+   * value, stands for each that was too large to send.
+   */
+  static @Nullable RowVersion decodeVersion(
+      RowVersion own, ComparedRow row, boolean isIncompleteAccepted) {
     ByteString encoded = row.getVersion().isEmpty() ? row.getPartialVersion() : row.getVersion();
     if (encoded.isEmpty()) {
       return null;
@@ -162,9 +177,13 @@ final class ComparisonMessages {
     List<Value> values = new ArrayList<>(version.values());
     for (int index = 0; index < values.size(); index++) {
       if (row.containsOmittedValueHashes(index)) {
-        Value ownValue = own.values() == null ? Value.NULL : own.values().get(index);
-        if (ownValue.getByteCount() < MIN_OMITTED_BYTES
-            || !hashValue(ownValue).equals(row.getOmittedValueHashesOrThrow(index))) {
+        Value ownValue =
+            own.values() == null
+                ? own.table().getCellColumns().get(index).getFallbackValue()
+                : own.values().get(index);
+        if (!isIncompleteAccepted
+            && (ownValue.getByteCount() < MIN_OMITTED_BYTES
+                || !hashValue(ownValue).equals(row.getOmittedValueHashesOrThrow(index)))) {
           return null;
         }
         values.set(index, ownValue);

@@ -193,6 +193,15 @@ final class RowReconciler {
     }
     RowVersion other = ComparisonMessages.decodeVersion(version, answer);
 
+    if (other == null && resolution == Resolution.KEEP_DEPOT) {
+      // The part is compared again after this repair, which fetches further values.
+      RowVersion incomplete =
+          ComparisonMessages.decodeVersion(version, answer, /* isIncompleteAccepted= */ true);
+      other =
+          incomplete == null || Objects.equals(incomplete.values(), version.values())
+              ? null
+              : incomplete;
+    }
     List<SiteIdentity> voters = new ArrayList<>(List.of(depot));
     if (earlier != null
         && other != null

@@ -5,7 +5,6 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.storage.integrity.TableCheck;
-import io.syncline.storage.row.Horizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.StorageException;
@@ -81,7 +80,7 @@ final class StructureCheck {
     Database database = replica.getDatabase();
     Collector collector =
         new Collector(database, replica.getSchema(), replica.getOutbox(), services.getClock());
-    database.runInTransaction(() -> collector.advanceHorizon(new Horizon(Long.MAX_VALUE, 0)));
+    database.runInTransaction(collector::advanceHorizonToLimit);
   }
 
   private static Optional<String> findDefectiveTable(Replica replica, LocalPart part) {

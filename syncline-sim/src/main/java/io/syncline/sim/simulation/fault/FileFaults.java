@@ -21,7 +21,6 @@ final class FileFaults implements FaultGroup {
   private final FaultContext context;
   private final Backups backups;
   private final LeakTracker leaks;
-  private boolean hasFlippedBit;
 
   FileFaults(FaultContext context, Backups backups, LeakTracker leaks) {
     this.leaks = leaks;
@@ -32,8 +31,7 @@ final class FileFaults implements FaultGroup {
   @Override
   public Map<Fault, BooleanSupplier> getInjectors() {
     return Map.of(
-        Fault.FLIPPED_BIT,
-            () -> !hasFlippedBit && context.applyToSite(FileFaults::isComparedSoon, this::flipBit),
+        Fault.FLIPPED_BIT, () -> context.applyToSite(SimulatedSite::hasReplica, this::flipBit),
         Fault.SINGLE_FILE_RESTORE,
             () -> context.chooseSite(this::canLoseFile).map(this::restoreOneFile).orElse(false));
   }
@@ -41,17 +39,11 @@ final class FileFaults implements FaultGroup {
   @Override
   public void endFaults(double probability) {}
 
-  /** A depot that was stopped in order compares its contents only after an hour. */
-  private static boolean isComparedSoon(SimulatedSite site) {
-    return site.hasReplica() && (site.findDepot().isPresent() || !site.isDepot());
-  }
-
   private void flipBit(SimulatedSite site) {
     context.recordStep("flip a bit in the data.db of " + site);
     context.powerOff(site);
     ReferenceRow.flipBit(site.getDirectory().resolve(SimulatedSite.DATABASE_FILE_NAME));
     site.clearUnsyncedWrites();
-    hasFlippedBit = true;
   }
 
   private boolean canLoseFile(SimulatedSite site) {

@@ -2,6 +2,7 @@ package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.integrity.Resolution;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -39,6 +40,14 @@ public final class ReferenceRow {
 
   public static boolean isIntact(Database database) {
     return database.queryLong("SELECT content = ? FROM reference", CONTENT) == 1;
+  }
+
+  /** Returns what a user who knows the right value decides, if the site lists the row. */
+  public static Optional<Resolution> findResolution(Database database) {
+    return database.queryFirst(
+        "SELECT instr(site_row, ?) > 0 FROM syncline_differences WHERE table_name = 'reference' AND NOT is_repaired ORDER BY 1",
+        row -> row.getLong(0) == 1 ? Resolution.KEEP_SITE : Resolution.KEEP_DEPOT,
+        CONTENT);
   }
 
   /**
