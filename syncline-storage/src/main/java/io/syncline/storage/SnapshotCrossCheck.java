@@ -197,7 +197,7 @@ final class SnapshotCrossCheck {
             write -> {
               Timestamp time = write.timestamp();
               Cell cell = row.findCell(write.columnId());
-              return cell != null && cell.timestamp().equals(time)
+              return (cell != null && cell.timestamp().equals(time))
                   ? history.hasSiteMerged(time)
                   : history.findDelivery(time) == Delivery.COMMON && !isBound(time);
             });

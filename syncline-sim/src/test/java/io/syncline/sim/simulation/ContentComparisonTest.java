@@ -150,6 +150,20 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
   }
 
   @Test
+  void keepingSiteSendsHeldValueInsteadOfItsReplacement() {
+    Path file = directory.resolve("snapshot.db");
+    writeWithoutCapture(headquarters, "UPDATE job SET state = 'damaged' WHERE id = 'a'");
+    headquarters.getReplica().writeSnapshot(file);
+    writeWithoutCapture(headquarters, "UPDATE job SET state = 'value-0' WHERE id = 'a'");
+    laptop.getReplica().rebuildFromSnapshot(file, () -> {});
+
+    keepSiteRows(laptop);
+    settleFleet();
+
+    assertThat(readJobs(laptop)).contains("a=value-0");
+  }
+
+  @Test
   void pushesEditOfRowWhoseClockIsCorrupt() {
     flipRowClockBits(laptop);
     commitSql(laptop, "UPDATE job SET state = 'done' WHERE id = 'a'");

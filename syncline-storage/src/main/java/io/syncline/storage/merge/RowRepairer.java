@@ -127,17 +127,14 @@ public final class RowRepairer {
         differences.removeUnresolved(compared.getReference());
       }
       case REVIEW_HELD -> heldValues.updateListing(compared, /* isLoadPossible= */ true, nowMillis);
-      case REPLICATE_HELD -> {
-        RowVersion restored = heldValues.restoreValues(compared);
-        if (!restored.hasSameContents(compared)) {
-          storeVersion(compared, restored, result);
-          recordEdit(restored, compared);
-        }
-        heldValues.updateListing(restored, /* isLoadPossible= */ true, nowMillis);
-      }
+      case REPLICATE_HELD -> replicateHeldValues(compared, result);
       case RELEASE_HELD -> heldValues.releaseValues(compared.getReference(), nowMillis);
       case REPLICATE -> {
-        recordEdit(compared, repair.other());
+        // A snapshot's replacement of a held value is not this site's version.
+        if (!heldValues.isUnresolved(compared.getReference())
+            || !replicateHeldValues(compared, result)) {
+          recordEdit(compared, repair.other());
+        }
         // A depot that has lost the row holds the edit until the row is compared again.
         differences.addSuspect(repair, nowMillis);
       }
@@ -150,6 +147,19 @@ public final class RowRepairer {
       case LIST -> differences.addDifference(repair, false, nowMillis);
       case UNLIST -> differences.removeUnresolved(compared.getReference());
     }
+  }
+
+  /** Returns whether {@code row} showed the replacement of a held value. */
+  private boolean replicateHeldValues(RowVersion row, MergeResult result) {
+    HeldValues heldValues = new HeldValues(database);
+    RowVersion restored = heldValues.restoreValues(row);
+    if (restored.hasSameContents(row)) {
+      heldValues.updateListing(row, /* isLoadPossible= */ true, stores.clock.getEpochMillis());
+      return false;
+    }
+    storeVersion(row, restored, result);
+    recordEdit(restored, row);
+    return true;
   }
 
   private void holdValues(RowVersion row, RowVersion replacement, String otherSiteName) {
