@@ -6,7 +6,8 @@
 - **Fix.** A batch that updates an absent row is held whole as `missing_row`. It awaits the row's INSERT if that has arrived, and
   otherwise the write that it replaced; an update of a default now names the INSERT. A first attempt was reverted. This one stores
   the row and examines the batch again when that row changes (sync41), and stores the writes that a late batch needs (sync40).
-  `skip`, a report as `revoked_depot` or a later tombstone ends the hold. A site never holds its own sealed batches.
+  `skip`, a report as `revoked_depot` or a later tombstone ends the hold. A site never holds its own sealed batches, because
+  it must read its own writes: after a restore or a rebuild, they can show before a row that they update.
 - **Given up** if the INSERT is still in transit and the author has collected its timestamp, or runs a release that does not name it.
   The reader then has the same batch and no clock whether the INSERT will arrive or the row was deleted before its horizon. Holding
   would stop that author for ever in the second case.
