@@ -31,6 +31,8 @@ import java.util.function.Predicate;
 final class ModeledSite implements AutoCloseable {
   static final int NOT_PINNED = Integer.MAX_VALUE;
 
+  private static final int MAX_RESTORATION_COUNT = 50;
+
   private final PublishedSchema schema;
   private final HistoryLog log;
   private final String connectionPragmas;
@@ -277,7 +279,11 @@ final class ModeledSite implements AutoCloseable {
   /** Replays the quarantine, then compares the tables and the held edit count with the model. */
   void replayAndCompare(HistorySources sources) {
     runAfterAudit(driver::replayQuarantine);
-    while (driver.createRestoration().isNeeded()) {
+    for (int attempt = 0; driver.createRestoration().isNeeded(); attempt++) {
+      if (attempt == MAX_RESTORATION_COUNT) {
+        throw new PropertyViolationException(
+            "batches await row clocks after restorationCount=" + attempt);
+      }
       log.addTraceLine("  restored row clocks from " + sources.restoreHistory(this));
       driver.replayQuarantine();
     }

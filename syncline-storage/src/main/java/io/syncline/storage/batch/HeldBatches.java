@@ -11,11 +11,13 @@ import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /**
  * Stores received batches that cannot apply yet, as they arrived.
@@ -404,34 +406,46 @@ public final class HeldBatches {
   }
 
   /**
-   * Returns, per site id, the greatest clock of the batches that lack at most collected row clocks.
+   * Returns, per site id, the greatest clock of the batches that lack at most collected row clocks,
+   * and need none of {@code excludedBatches}.
    */
-  public Map<Integer, Long> getMaxReplayableClocks(int schemaVersion) {
+  public Map<Integer, Long> getMaxReplayableClocks(int schemaVersion, List<Batch> excludedBatches) {
     Map<Integer, Long> clocks = new HashMap<>();
     database.forEachRow(
-        formatChainQuery("site_id, max(max_clock)") + " GROUP BY 1",
+        formatChainQuery(
+                "site_id, max(max_clock)", "hash NOT IN (SELECT unhex(value) FROM json_each(?4))")
+            + " GROUP BY 1",
         row -> clocks.put(row.getInt(0), row.getLong(1)),
         schemaVersion,
         database.readSchemaCookie(),
-        Integer.MAX_VALUE);
+        Integer.MAX_VALUE,
+        excludedBatches.stream()
+            .map(batch -> HexFormat.of().formatHex(batch.hash().toBytes()))
+            .collect(Collectors.joining("\",\"", "[\"", "\"]")));
     return clocks;
   }
 
   /** Selects the first ?3 of the batches that lack at most collected row clocks. */
   private static String formatChainQuery(String columns) {
+    return formatChainQuery(columns, "TRUE");
+  }
+
+  /** Follows only the batches that satisfy {@code conditionSql}. */
+  private static String formatChainQuery(String columns, String conditionSql) {
     return Text.format(
         """
         WITH RECURSIVE chain(id, head, author, high) AS (
-          SELECT rowid, hash, site_id, max_clock FROM _syncline_held WHERE NOT is_blocked AND %s IN ('history', 'ready')
+          SELECT rowid, hash, site_id, max_clock FROM _syncline_held WHERE NOT is_blocked AND %s IN ('history', 'ready') AND %4$s
           UNION SELECT _syncline_held.rowid, hash, site_id, max_clock FROM chain CROSS JOIN _syncline_held
-            ON predecessor = head AND site_id = author WHERE is_blocked AND required_version <= ?1
+            ON predecessor = head AND site_id = author WHERE %4$s AND is_blocked AND required_version <= ?1
           UNION SELECT _syncline_held.rowid, hash, site_id, max_clock FROM chain CROSS JOIN _syncline_held
-            ON %s WHERE is_blocked AND required_version <= ?1 AND (site_id != author OR %s)
+            ON %s WHERE %4$s AND is_blocked AND required_version <= ?1 AND (site_id != author OR %s)
           LIMIT ?3)
-        SELECT %s FROM chain CROSS JOIN _syncline_held ON _syncline_held.rowid = id""",
+        SELECT %5$s FROM chain CROSS JOIN _syncline_held ON _syncline_held.rowid = id""",
         REASON_SQL,
         AwaitedWrites.formatAwaitedCondition("author", "0", "high"),
         AwaitedWrites.formatAwaitedCondition("author", "high", "high"),
+        conditionSql,
         columns);
   }
 

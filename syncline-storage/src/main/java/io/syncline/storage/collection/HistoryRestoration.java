@@ -544,11 +544,13 @@ public final class HistoryRestoration {
 
   /** Returns a test for the writes that cannot be replayed along with the selected batches. */
   private Predicate<Timestamp> createMissingTest(Selection selected) {
-    Map<Integer, Long> maxClocks = held.getMaxReplayableClocks(selected.schemaVersion);
-    for (Batch batch : listAwaitingBatches()) {
-      if (!selected.batches.containsBatch(batch)) {
-        maxClocks.merge(batch.header().siteId(), batch.header().minClock() - 1, Math::min);
-      }
+    List<Batch> unselected =
+        listAwaitingBatches().stream()
+            .filter(batch -> !selected.batches.containsBatch(batch))
+            .toList();
+    Map<Integer, Long> maxClocks = held.getMaxReplayableClocks(selected.schemaVersion, unselected);
+    for (Batch batch : unselected) {
+      maxClocks.merge(batch.header().siteId(), batch.header().minClock() - 1, Math::min);
     }
     return time -> time.clock() > maxClocks.getOrDefault(time.siteId(), 0L);
   }

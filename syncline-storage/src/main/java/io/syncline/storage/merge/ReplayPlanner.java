@@ -91,7 +91,8 @@ final class ReplayPlanner {
       }
     }
     if (batches.isEmpty() && !group.getBatches().isEmpty()) {
-      findUndecidedBatches(isFull ? stores.held.getMaxReplayableClocks(schemaVersion) : Map.of());
+      findUndecidedBatches(
+          isFull ? stores.held.getMaxReplayableClocks(schemaVersion, List.of()) : Map.of());
       if (undecidedBatches.isEmpty()) {
         batches.addAll(group.getBatches());
         splitGroup();
