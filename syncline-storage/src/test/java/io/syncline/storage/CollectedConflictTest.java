@@ -267,6 +267,39 @@ class CollectedConflictTest {
     assertThat(listLostStates()).containsExactly("'done','undetermined'");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsConflictOfASnapshotWhenAnEarlierCollectedOverwriteArrives(boolean isRebuild) {
+    Replica depot = fleet.joinFrom(ben);
+    mergeBatches(ben, fleet.commitBatch(depot, "UPDATE job SET state = 'open' WHERE id = 1"));
+    mergeBatches(depot, deliverAndCollect());
+    Batch late = fleet.commitBatch(ben, UPDATE_SQL);
+    fleet.commitBatch(depot, DELETE_SQL);
+    Path snapshotFile = directory.resolve("snapshot.db");
+    depot.writeSnapshot(snapshotFile);
+    if (isRebuild) {
+      ana.rebuildFromSnapshot(snapshotFile, () -> {});
+    } else {
+      ana.mergeSnapshot(snapshotFile);
+    }
+
+    mergeBatches(ana, late);
+
+    assertThat(listLostStates()).containsExactly("'done','undetermined'");
+  }
+
+  @Test
+  void listsWriteAsUndeterminedThatWasSealedWithinTheClockSkewOfTheWinner() {
+    collectClocksAfter(ben, 20);
+    Batch batch = fleet.commitBatch(ben, UPDATE_SQL);
+    fleet.advanceClock(1_000);
+    sealBatch(ana);
+
+    mergeBatches(ana, batch);
+
+    assertThat(listKinds()).containsExactly("'undetermined'");
+  }
+
   @Test
   void omitsTrackedWritesFromTheList() {
     deliverAndCollect();

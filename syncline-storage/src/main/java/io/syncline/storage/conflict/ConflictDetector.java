@@ -149,7 +149,7 @@ public final class ConflictDetector {
       RowState merged,
       boolean isShadowed) {
     if (isShadowed) {
-      List<SeenRows.Version> versions = listSeenVersions(change.key(), clock);
+      List<SeenRows.Version> versions = seenRows.listVersions(table, change.key(), clock);
       versions.replaceAll(
           version ->
               new SeenRows.Version(version.sequence(), SeenRows.addEdits(version.row(), change)));
@@ -169,7 +169,7 @@ public final class ConflictDetector {
       return;
     }
     long sequence = context.lastEditSequences.applyAsLong(table, key);
-    List<SeenRows.Version> versions = listSeenVersions(key, clock);
+    List<SeenRows.Version> versions = seenRows.listVersions(table, key, clock);
     RowState shown = SeenRows.selectShownState(table, key, merged, unsealedEdits);
     RowState last = versions.get(versions.size() - 1).row();
     // The replay of newer edits hides what they replaced, so they alone need no version.
@@ -183,7 +183,7 @@ public final class ConflictDetector {
 
   /** Records what the unsealed edits of a row saw, before a snapshot replaces {@code clock}. */
   void recordEditedRow(RowKey key, @Nullable RowState clock) {
-    SeenRows.putVersions(writer, table, key, listSeenVersions(key, clock));
+    SeenRows.putVersions(writer, table, key, seenRows.listVersions(table, key, clock));
   }
 
   /** Returns {@code clock} with the site's writes whose clocks an earlier snapshot has removed. */
@@ -266,14 +266,6 @@ public final class ConflictDetector {
     }
     Cell other = snapshotRow.findCell(write.columnId());
     return other != null && findValue(key, write.columnId(), write).equals(other.value());
-  }
-
-  private List<SeenRows.Version> listSeenVersions(RowKey key, @Nullable RowState clock) {
-    List<SeenRows.Version> versions = seenRows.listVersions(table, key);
-    if (versions.isEmpty()) {
-      versions.add(new SeenRows.Version(0, SeenRows.selectShownState(table, key, clock, null)));
-    }
-    return versions;
   }
 
   void updateConflicts(

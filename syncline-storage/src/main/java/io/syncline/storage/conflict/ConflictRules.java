@@ -223,9 +223,14 @@ final class ConflictRules {
     Reception reception =
         judgeCollectedWrite(cell.timestamp(), earliest.time, earliest.replacedTime);
     if (reception == Reception.RECEIVED) {
-      return listed != null && listed.kind() == Kind.DELETED && !hasLaterWinner
-          ? listed
-          : new Loss(Kind.TRACKED, earliest.time);
+      if (listed != null && listed.kind() == Kind.DELETED && !hasLaterWinner) {
+        return listed;
+      }
+      boolean mayLackEarlierWrite =
+          listed != null
+              && listed.kind() != Kind.TRACKED
+              && deliveries.mayBeInSnapshot(listedTime != null ? listedTime : cell.timestamp());
+      return new Loss(mayLackEarlierWrite ? Kind.UNDETERMINED : Kind.TRACKED, earliest.time);
     }
     Kind kind = reception == Reception.UNKNOWN ? Kind.UNDETERMINED : chooseKind(cell, earliest);
     Loss earlierDelete =
@@ -248,7 +253,11 @@ final class ConflictRules {
   private @Nullable Loss classifyLatestWrite(Cell cell, @Nullable Loss listed) {
     if (!merged.isVisible()) {
       Timestamp deleteTime = merged.deleteTime();
-      if (listed != null && (deleteTime == null || !listed.equals(Loss.COLLECTED))) {
+      // An entry without a winner can be that of an update which was merged before its row.
+      if (listed != null
+          && (deleteTime == null
+              || !(listed.equals(Loss.COLLECTED)
+                  || (listed.winnerTime() == null && isDeletedUnseen(cell, deleteTime))))) {
         return listed;
       }
       return new Loss(deleteTime == null ? Kind.UNDETERMINED : Kind.DELETED, deleteTime);
@@ -259,6 +268,14 @@ final class ConflictRules {
             ? cell.timestamp().equals(merged.insertTime())
             : SeenRows.hasTimestamp(merged, cell);
     return isShown ? null : listed;
+  }
+
+  /**
+   * Returns whether the DELETE at {@code deleteTime} follows the value that {@code cell} replaced.
+   */
+  private boolean isDeletedUnseen(Cell cell, Timestamp deleteTime) {
+    Cell stored = merged.findCell(cell.columnId());
+    return stored != null && deleteTime.isAfter(stored.replacedTime());
   }
 
   private Kind chooseKind(Cell cell, LaterWrite winner) {

@@ -165,6 +165,27 @@ public final class Conflicts {
     }
   }
 
+  /**
+   * Copies the entries with a winner from the attached database {@code source}, another file of
+   * this site with no later schema than {@code catalog}.
+   *
+   * @param isSourceNewer whether it has applied every batch of this file. If not, only its certain
+   *     entries are added, because this file can have decided the others.
+   */
+  public void copyAttachedEntries(Catalog catalog, boolean isSourceNewer) {
+    database.runInTransaction(
+        () -> {
+          database.execute(
+              Text.format(
+                  """
+                  INSERT OR %s INTO main._syncline_conflict SELECT * FROM source._syncline_conflict
+                  WHERE winner_clock NOT NULL AND table_id > 0 AND (? OR kind NOT IN ('tracked', 'undetermined'))""",
+                  isSourceNewer ? "REPLACE" : "IGNORE"),
+              isSourceNewer ? 1 : 0);
+          updateNames(catalog);
+        });
+  }
+
   /** Deletes everything, for a copy of the file that becomes another site. */
   public void clear() {
     database.executeScript("DELETE FROM _syncline_conflict; DELETE FROM " + SeenRows.TABLE);

@@ -4,6 +4,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.time.Clock;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -29,6 +30,9 @@ public final class DeliveryTimes {
 
   /** A JSON array of {@code [startMillis, endMillis, deliveredClock]}, in time order. */
   private static final String OFFLINE_PERIODS = "offline_periods";
+
+  /** The greatest clock of the snapshots that the site has loaded. */
+  private static final String SNAPSHOT_CLOCK = "loaded_snapshot_clock";
 
   /** Beyond this, the two oldest periods become one. */
   private static final int MAX_PERIOD_COUNT = 64;
@@ -110,6 +114,16 @@ public final class DeliveryTimes {
     }
   }
 
+  /** Call it in the transaction that loads a snapshot with writes up to {@code maxClock}. */
+  public void recordSnapshot(long maxClock) {
+    metadata.setValue(SNAPSHOT_CLOCK, Math.max(maxClock, metadata.getLong(SNAPSHOT_CLOCK)));
+  }
+
+  /** Returns whether a snapshot can have omitted writes that the one at {@code time} replaced. */
+  boolean mayBeInSnapshot(Timestamp time) {
+    return time.clock() <= metadata.getLong(SNAPSHOT_CLOCK);
+  }
+
   private long findAcknowledgedClock() {
     SealedBatches batches = new SealedBatches(database);
     long headClock = batches.getChainHead().maxClock();
@@ -125,9 +139,12 @@ public final class DeliveryTimes {
    */
   Reception judgeReception(Timestamp writeTime, Timestamp editTime, Timestamp replacedTime) {
     long writeMillis = writeTime.getEpochMillis();
-    if (writeMillis >= ReplacedTime.getMaxHorizonMillis(replacedTime, editTime)
-        || findSealMillis(writeTime) > editTime.getEpochMillis()) {
+    if (writeMillis >= ReplacedTime.getMaxHorizonMillis(replacedTime, editTime)) {
       return Reception.NOT_RECEIVED;
+    }
+    long sealDelayMillis = findSealMillis(writeTime) - editTime.getEpochMillis();
+    if (sealDelayMillis > 0) { // The two times come from different clocks.
+      return sealDelayMillis > Clock.MAX_SKEW_MILLIS ? Reception.NOT_RECEIVED : Reception.UNKNOWN;
     }
     long historyMillis = metadata.getLong(HISTORY_MILLIS);
     long deliveryMillis =

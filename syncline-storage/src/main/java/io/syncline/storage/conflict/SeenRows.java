@@ -120,6 +120,15 @@ final class SeenRows {
     return versions;
   }
 
+  /** Like {@link #listVersions(Table, RowKey)}; a row without a record shows its {@code clock}. */
+  List<Version> listVersions(Table table, RowKey key, @Nullable RowState clock) {
+    List<Version> versions = listVersions(table, key);
+    if (versions.isEmpty()) {
+      versions.add(new Version(0, selectShownState(table, key, clock, null)));
+    }
+    return versions;
+  }
+
   /** Omits each version that equals its predecessor. */
   static void putVersions(
       InternalRowWriter writer, Table table, RowKey key, List<Version> versions) {

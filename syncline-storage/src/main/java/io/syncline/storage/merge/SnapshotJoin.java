@@ -16,6 +16,7 @@ import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
+import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.conflict.SnapshotConflicts;
 import io.syncline.storage.integrity.ReplicaPosition;
 import io.syncline.storage.log.Interval;
@@ -298,6 +299,7 @@ final class SnapshotJoin {
     stores.dropped.copyFrom(snapshot);
     new UnverifiedBatches(stores.database).copyFrom(snapshot, catalog);
     stores.advanceClock(Merger.readMaxClock(snapshot));
+    new DeliveryTimes(stores.database).recordSnapshot(Merger.readMaxClock(snapshot));
     mergeQuarantines();
     PendingUpdates.linkInserts(stores.database, stores.held::forEachBatch);
   }

@@ -5,13 +5,14 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.conflict.DeliveryTimes;
+import io.syncline.storage.conflict.SeenRowTransfer;
 import io.syncline.storage.conflict.SnapshotConflicts;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,30 +28,51 @@ public final class UnsentWork {
 
   /**
    * Records what the edits saw in {@code previous}, which has the same schema version. Call it
-   * before {@link #showEdits}.
-   *
-   * @param listsReplacedWrites whether to list the site's writes that this replica has replaced
+   * before {@link #showEdits}. Also lists the site's writes that this replica has replaced.
    */
-  public void examineConflicts(Database previous, Table table, boolean listsReplacedWrites) {
+  public void examineConflicts(Database previous, Table table) {
+    runWithIndex(
+        () -> {
+          new DeliveryTimes(stores.database).recordSnapshot(Merger.readMaxClock(stores.database));
+          SnapshotConflicts.examineTable(
+              previous,
+              stores.database,
+              table,
+              stores.unsealedRows,
+              stores.getConflictContext(),
+              new SqlInternalRowWriter(stores.database));
+        });
+  }
+
+  /**
+   * Replaces {@link #examineConflicts} in a backup, whose own edits end at the outbox's {@code
+   * backupSequence} and did not see the writes of {@code previous}.
+   */
+  public void examineAppendedEdits(UnsentWork previous, Table table, long backupSequence) {
+    List<RowKey> keys = new ArrayList<>();
+    previous.runWithIndex(() -> previous.stores.unsealedRows.forEachKey(table, keys::add));
+    long offset = stores.outbox.getLastSequence() - previous.stores.outbox.getLastSequence();
+    runWithIndex(
+        () -> {
+          SeenRowTransfer transfer = new SeenRowTransfer(stores.database, table, backupSequence);
+          transfer.readBackupVersions(keys, stores.unsealedRows);
+          SnapshotConflicts.examineEditedRows(
+              previous.stores.database,
+              table,
+              keys,
+              stores.unsealedRows,
+              stores.getConflictContext(),
+              new SqlInternalRowWriter(stores.database));
+          transfer.prependBackupVersions(offset);
+        });
+  }
+
+  private void runWithIndex(Runnable work) {
     stores.connection.callInTransaction(
         false,
         () -> {
           stores.unsealedRows.updateIndex(stores.schema.getCatalog());
-          InternalRowWriter writer = new SqlInternalRowWriter(stores.database);
-          if (listsReplacedWrites) {
-            SnapshotConflicts.examineTable(
-                previous,
-                stores.database,
-                table,
-                stores.unsealedRows,
-                stores.getConflictContext(),
-                writer);
-          } else {
-            List<RowKey> keys = new ArrayList<>();
-            stores.unsealedRows.forEachKey(table, keys::add);
-            SnapshotConflicts.examineEditedRows(
-                previous, table, keys, stores.unsealedRows, stores.getConflictContext(), writer);
-          }
+          work.run();
           return true;
         });
   }

@@ -6,8 +6,10 @@ import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.capture.KeyCounters;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.merge.UnsentWork;
@@ -203,10 +205,24 @@ public final class ReplicaSalvage {
       deferEdits("it has received schema version " + copySchema.getVersion());
     } else {
       migrateTarget();
+      boolean isCopyNewer = hasCopyAllBatches();
       new SealedBatchTransfer(copy, target, report).copyBatches();
       attachCopy();
       copyOutbox(/* isTargetNewer= */ false, outbox -> {});
+      // The target has merged the site's batches without those of other sites that preceded them.
+      report.tryStep(
+          "the list of conflicts",
+          () ->
+              new Conflicts(database).copyAttachedEntries(targetSchema.getCatalog(), isCopyNewer));
     }
+  }
+
+  /** Returns whether the copy has certainly applied every batch that the target has. */
+  private boolean hasCopyAllBatches() {
+    return !copy.isAnyDamaged("_syncline_chain")
+        && new AppliedBatches(target.getDatabase())
+            .findSitesMissingFrom(copy.getDatabase())
+            .isEmpty();
   }
 
   private void deferEdits(String condition) {
@@ -276,17 +292,27 @@ public final class ReplicaSalvage {
     try (EditCursor edits = copy.replica().getOutbox().readEdits(copySchema.getCatalog())) {
       edits.forEachRemaining(edit -> {});
     }
+    long backupSequence = target.getOutbox().isEmpty() ? 0 : target.getOutbox().getLastSequence();
     boolean hasEdits =
         target.getDatabase().callInTransaction(() -> OutboxTransfer.appendRecords(target));
-    if (hasEdits && copy.isAnyDamaged("_syncline_clock_event")) {
+    if (!hasEdits && !isTargetNewer) {
+      return;
+    } else if (hasEdits && copy.isAnyDamaged("_syncline_clock_event")) {
       report.addLoss("the record of clock changes");
     }
     UnsentWork work = target.getSnapshotLoader().getUnsentWork();
+    UnsentWork previousWork = copy.replica().getSnapshotLoader().getUnsentWork();
     for (Table table : targetSchema.getCatalog().getLiveTables()) {
       if (!copy.hasAllRowClocks()
           || copySchema.getVersion() != targetSchema.getVersion()
           || !SalvageReport.tryStep(
-              () -> work.examineConflicts(copy.getDatabase(), table, isTargetNewer))) {
+              () -> {
+                if (isTargetNewer) {
+                  work.examineConflicts(copy.getDatabase(), table);
+                } else {
+                  work.examineAppendedEdits(previousWork, table, backupSequence);
+                }
+              })) {
         report.addLoss("the conflicts since the last sync");
       }
     }

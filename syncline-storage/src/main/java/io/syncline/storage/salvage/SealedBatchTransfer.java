@@ -116,7 +116,14 @@ final class SealedBatchTransfer {
             : Batch.decode(
                 ByteSource.concatenate(
                     header.withPredecessor(head, schemaHash).encode(), batch.body()));
-    targetBatches.appendBatch(linked, target.getSchema().getClock().getEpochMillis());
+    // No edit before sealedMillis counts as having seen the batch.
+    long sealedMillis =
+        isLinked && receipt.offset >= 0
+            ? copy.getDatabase()
+                .queryLong(
+                    "SELECT sealed_at FROM _syncline_sealed WHERE sequence = ?", receipt.sequence)
+            : target.getSchema().getClock().getEpochMillis();
+    targetBatches.appendBatch(linked, sealedMillis);
     if (isLinked) {
       targetBatches.recordReceipt(
           receipt.sequence, receipt.sequence, receipt.streamId, receipt.offset);

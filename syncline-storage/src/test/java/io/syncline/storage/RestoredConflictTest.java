@@ -1,0 +1,111 @@
+package io.syncline.storage;
+
+import static io.syncline.storage.ReplicaFixture.mergeBatches;
+import static io.syncline.storage.ReplicaFixture.queryRows;
+import static io.syncline.storage.ReplicaFixture.sealBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.storage.salvage.ReplicaSalvage;
+import io.syncline.storage.sqlite.DatabaseFiles;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the conflict lists after a backup has taken over the edits of the file it replaces. */
+class RestoredConflictTest {
+  private static final String CONFLICT_SQL = "SELECT lost_value, kind FROM syncline_conflicts";
+
+  @TempDir Path directory;
+  private ReplicaFixture fleet;
+  private Replica laptop;
+  private Replica other;
+
+  @BeforeEach
+  void createFleet() {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY, state, note, owner)");
+    other = fleet.createReplica();
+    fleet.commitBatch(other, "INSERT INTO job(id) VALUES (1)");
+    laptop = fleet.joinFrom(other);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsConflictOfARowThatTheSiteDeletedLater(boolean isSealed) {
+    writeBackup();
+    fleet.commitBatch(laptop, "UPDATE job SET note = 'lost'");
+    Batch winner = fleet.commitBatch(other, "UPDATE job SET note = 'winner'");
+    mergeBatches(laptop, winner);
+    fleet.executeSql(laptop, "DELETE FROM job");
+    if (isSealed) {
+      laptop.sealEdits();
+    }
+
+    try (Replica restored = restoreBackup()) {
+      restored.sealEdits();
+      mergeBatches(restored, winner);
+
+      assertThat(queryRows(restored, CONFLICT_SQL)).containsExactly("'lost','overwritten'");
+    }
+  }
+
+  @Test
+  void listsUpdateAsDeletedWhoseRowArrivesAfterTheRestore() {
+    writeBackup();
+    Batch insert = fleet.commitBatch(other, "INSERT INTO job(id) VALUES (2)");
+    mergeBatches(laptop, insert);
+    Batch delete = fleet.commitBatch(other, "DELETE FROM job WHERE id = 2");
+    fleet.commitBatch(laptop, "UPDATE job SET note = 'lost' WHERE id = 2");
+
+    try (Replica restored = restoreBackup()) {
+      mergeBatches(restored, insert, delete);
+
+      assertThat(queryRows(restored, CONFLICT_SQL)).containsExactly("'lost','deleted'");
+      assertThat(restored.getStatus().quarantinedEditCount()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesOnlyTheWritesThatEachEditSaw(boolean hasAppendedEdit) {
+    Batch batch =
+        fleet.commitBatch(other, "UPDATE job SET state = 'first', note = 'second', owner = 'seen'");
+    fleet.executeSql(laptop, "UPDATE job SET state = 'in backup'");
+    writeBackup();
+    Batch original = sealBatch(laptop);
+    mergeBatches(laptop, batch);
+    fleet.executeSql(laptop, "UPDATE job SET owner = 'appended' WHERE " + hasAppendedEdit);
+
+    try (Replica restored = restoreBackup()) {
+      fleet.executeSql(restored, "UPDATE job SET note = 'after restore'");
+      mergeBatches(other, original, sealBatch(restored));
+    }
+
+    assertThat(queryRows(other, CONFLICT_SQL))
+        .containsExactlyInAnyOrder("'first','overwritten'", "'second','overwritten'");
+  }
+
+  private void writeBackup() {
+    DatabaseFiles.copyPages(laptop.getDatabase(), directory.resolve("backup.db"));
+  }
+
+  private Replica restoreBackup() {
+    Replica restored = Replica.open(directory.resolve("backup.db"), fleet);
+    assertThat(
+            ReplicaSalvage.copyIntoBackup(
+                laptop.getDatabase().getFile(), restored, directory, hash -> Optional.empty()))
+        .isEmpty();
+    return restored;
+  }
+}
