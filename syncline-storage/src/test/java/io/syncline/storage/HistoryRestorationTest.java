@@ -66,6 +66,24 @@ class HistoryRestorationTest {
   }
 
   @Test
+  void awaitsUnsealedEditOfRowThatSourceHasMergedSince() {
+    Replica source = fixture.createReplica();
+    List.of(insert, update, delete).forEach(batch -> deliverBatch(batch, source));
+    fixture.executeSql(source, "UPDATE job SET state = 'unsealed' WHERE id = 1");
+    deliverBatch(author.getSealedBatches().listBatches(0, 1).get(0), source);
+
+    Outcome outcome = restoreAndReplay(source);
+
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'done'", "'new'");
+    assertThat(outcome).isEqualTo(Outcome.AWAITING_EDITS);
+
+    deliverBatch(fixture.commitBatch(source, "INSERT INTO job VALUES (4, 'new')"), source, laptop);
+
+    assertThat(restoreAndReplay(source)).isEqualTo(Outcome.COMPLETE);
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'unsealed'", "'late'", "'new'");
+  }
+
+  @Test
   void refusesSourceThatLacksCollectedEdit() {
     Replica source = fixture.createReplica();
     deliverBatch(insert, source);

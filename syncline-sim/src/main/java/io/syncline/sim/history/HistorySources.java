@@ -43,8 +43,7 @@ final class HistorySources {
   /** Returns a description of the source that it used. */
   String restoreHistory(ModeledSite site) {
     for (ModeledSite source : random.shuffleElements(sites)) {
-      // A clone's unsealed edit is in no vector, so the site could not await it.
-      if (!source.equals(site) && (!hasClones || source.getReplica().getOutbox().isEmpty())) {
+      if (!source.equals(site)) {
         source.auditStatements();
         if (site.restoreHistory(source.getReplica())) {
           return "replica" + sites.indexOf(source);

@@ -120,8 +120,9 @@ public final class HistoryQuery {
       }
       RowState state = states.readState(table, row.key());
       RowState unsealedEdits = states.findUnsealedEdits(row);
-      if (unsealedEdits != null && !states.isShadowed(row)) {
-        state = state.join(unsealedEdits); // The table has lost the values that they replaced.
+      if (unsealedEdits != null) {
+        // Neither the table nor a shadowed row's clock has the values that they replaced.
+        state = state.join(unsealedEdits);
       }
       readByteCount += state.estimateHeapBytes();
       writer.writeSizedBytes(
