@@ -282,12 +282,7 @@ final class DeviceDriver implements SiteDriver {
     }
     isRefusedByAllDepots = true;
     lastCommitLatch.await();
-    if (site.plan().revokesDepot()) {
-      // A revoked depot that is restored from an older backup cannot learn of any revocation.
-      runHeadquartersRound();
-    } else {
-      runRound(Duration.ZERO);
-    }
+    runRound(Duration.ZERO);
     site.recordAudit(AuditStage.REVOKED);
   }
 

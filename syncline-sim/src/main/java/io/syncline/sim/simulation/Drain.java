@@ -10,7 +10,6 @@ import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.depot.DepotStats;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +25,6 @@ final class Drain {
 
   /** By this pass, each depot has had a minute for its comparison. */
   private static final int FIRST_DECISION_PASS_INDEX = 11;
-
-  /**
-   * A wrong depot and a device that are fast by the same amount can produce a batch that all others
-   * defer. Only a run with a wrong depot gets this much time for it, halfway through.
-   */
-  private static final Duration MAX_DEFERRAL = Duration.ofHours(3);
 
   private final SimulatedFleet fleet;
   private final HistoryRecorder recorder;
@@ -54,12 +47,6 @@ final class Drain {
     String obstacle = "";
     for (int passIndex = 0; passIndex < MAX_PASS_COUNT; passIndex++) {
       injector.endFaults(1);
-      if (passIndex == MAX_PASS_COUNT / 2
-          && fleet.getDepots().stream()
-              .map(SimulatedSite::getName)
-              .anyMatch(recorder.getHistory().clockFaultHosts()::contains)) {
-        fleet.skipTime(MAX_DEFERRAL);
-      }
       fleet.getScheduler().runFor(PASS_DELAY_MILLIS * (passIndex + 1));
       obstacle = syncDevices().or(this::findObstacle).orElse(null);
       if (obstacle == null) {

@@ -66,8 +66,12 @@ record RunProfile(
     if (random.nextInt(3) == 0) {
       int historyMillis = chooseValue(random, 2_000, 10_000, 7_200_000);
       settings.setDeviceHistoryMillis(historyMillis);
-      // Headquarters alone keeps every row clock, and a snapshot could take them from it.
-      if (random.nextBoolean() && Collections.disjoint(faults, HEADQUARTERS_LOSSES)) {
+      // Headquarters alone keeps every row clock. Only a complete log returns those that it loses.
+      boolean canTruncateLog =
+          settings.build().retentionMillis() < SyncSettings.DEFAULT.retentionMillis()
+              || faults.contains(Fault.LONG_ABSENCE);
+      if (random.nextBoolean()
+          && (!canTruncateLog || Collections.disjoint(faults, HEADQUARTERS_LOSSES))) {
         settings.setDepotHistoryMillis(2L * historyMillis);
       }
     }
