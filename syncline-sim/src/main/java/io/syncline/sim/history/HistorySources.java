@@ -57,6 +57,13 @@ final class HistorySources {
         return "headquarters with " + merged;
       }
     }
+    // A clone's write awaits the source's vector, which a site covers only after a complete pull.
+    if (hasClones) {
+      site.mergeBatches(site.getOwnBatches());
+      if (tryHeadquarters(site, site.getReceivedBatches())) {
+        return "headquarters, after merging its own batches";
+      }
+    }
     throw new PropertyViolationException(
         "a site refuses the history of a replica that has the same batches");
   }
