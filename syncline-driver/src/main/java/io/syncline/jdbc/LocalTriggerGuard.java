@@ -6,11 +6,12 @@ import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.Codes;
+import org.sqlite.core.DB;
 import org.sqlite.jdbc4.JDBC4PreparedStatement;
 
 /**
@@ -82,33 +83,55 @@ final class LocalTriggerGuard {
   }
 
   private void compileWrite(String tableName, String sql) throws SQLException {
+    SQLException error =
+        findCompileError(sql) == null ? null : findErrorWithoutTemporaryTriggers(sql);
+    if (error != null && canResultFromChange(error)) {
+      throw new SQLException(
+          Text.format(
+              "cannot commit the DROP or ALTER of %s, because a trigger on %s would fail in"
+                  + " every merge: %s. Drop the trigger first, or correct it in the same transaction",
+              String.join(", ", changedNames), tableName, error.getMessage()),
+          error);
+    }
+  }
+
+  private @Nullable SQLException findCompileError(String sql) throws SQLException {
     try {
       new JDBC4PreparedStatement(connection, sql).close();
+      return null;
     } catch (SQLException e) {
       if (e.getErrorCode() != Codes.SQLITE_ERROR) {
         throw e;
       }
-      for (String name : changedNames) {
-        if (isErrorOfObject(e, name)) {
-          throw new SQLException(
-              Text.format(
-                  "cannot commit the DROP or ALTER of %s, because a trigger on %s would fail in"
-                      + " every merge: %s. Drop the trigger first, or correct it in the same transaction",
-                  name, tableName, e.getMessage()),
-              e);
-        }
-      }
+      return e;
     }
   }
 
-  /** For a TEMP trigger, which merges do not fire, SQLite omits the missing table's "main.". */
-  private static boolean isErrorOfObject(SQLException error, String name) {
-    String regex =
-        Text.format(
-            "no such table: main\\.%1$s\\)|table %1$s has |no such (column|index)|ambiguous column|ON CONFLICT clause does not match|values for \\d+ columns",
-            Pattern.quote(name));
-    return Pattern.compile(regex, Pattern.CASE_INSENSITIVE)
-        .matcher(String.valueOf(error.getMessage()))
-        .find();
+  /** Merges fire no TEMP trigger. */
+  private @Nullable SQLException findErrorWithoutTemporaryTriggers(String sql) throws SQLException {
+    List<String> names =
+        connection.queryTexts("SELECT name FROM sqlite_temp_schema WHERE type = 'trigger'");
+    if (names.isEmpty()) {
+      return findCompileError(sql);
+    }
+    DB database = connection.getDatabase();
+    database._exec("SAVEPOINT _syncline_trigger_check");
+    try {
+      for (String name : names) {
+        database._exec("DROP TRIGGER temp." + SqlText.quoteIdentifier(name));
+      }
+      return findCompileError(sql);
+    } finally {
+      database._exec("ROLLBACK TO _syncline_trigger_check; RELEASE _syncline_trigger_check");
+    }
+  }
+
+  /** The application can create a trigger before its tables. */
+  private boolean canResultFromChange(SQLException error) {
+    String message = SqlText.foldCase(String.valueOf(error.getMessage()));
+    return message.contains("(no such table: ")
+        ? changedNames.stream()
+            .anyMatch(name -> message.endsWith("main." + SqlText.foldCase(name) + ")"))
+        : !message.contains("(no such function: ");
   }
 }

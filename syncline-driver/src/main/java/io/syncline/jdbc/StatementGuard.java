@@ -181,7 +181,14 @@ final class StatementGuard {
             && !connection
                 .queryTexts(UserTriggers.SELECT_UNIQUE_GUARD_SQL, statement.getTableName())
                 .isEmpty();
-    if (needsLatchGuard && describeTrigger(statement).hasTriggerEvent("DELETE")) {
+    // The guard would also hide the rows of a cascade within the table.
+    if (needsLatchGuard
+        && describeTrigger(statement).hasTriggerEvent("DELETE")
+        && connection
+            .queryTexts(
+                "SELECT on_delete FROM pragma_foreign_key_list(?1) WHERE \"table\" = ?1 COLLATE NOCASE AND on_delete = 'CASCADE'",
+                statement.getTableName())
+            .isEmpty()) {
       Table table = connection.readCatalog().findLiveTable(statement.getTableName()).orElse(null);
       guardedSql =
           table == null ? guardedSql : UserTriggers.addReplaceGuard(guardedSql, table.getId());

@@ -28,6 +28,8 @@ class LocalTriggerGuardTest extends FleetTestBase {
           List.of(
               "DROP TABLE LOCAL_LOG",
               "DROP VIEW local_one",
+              "BEGIN; DROP TABLE local_state; CREATE TABLE local_state(a, is_dirty AS (a)); COMMIT",
+              "CREATE TEMP TRIGGER broken AFTER INSERT ON work_order BEGIN DELETE FROM absent; END; DROP TABLE local_log",
               "DROP INDEX local_log_id",
               "BEGIN; DROP TABLE local_state; CREATE TABLE local_state(is_stale); COMMIT",
               "ALTER TABLE local_log ADD note",
@@ -50,6 +52,9 @@ class LocalTriggerGuardTest extends FleetTestBase {
       executeSql(connection, LOCAL_SCHEMA_SQL);
       executeSql(
           connection, "BEGIN; DROP TABLE local_log; CREATE TABLE local_log(id UNIQUE); COMMIT");
+      executeSql(
+          connection,
+          "CREATE TABLE local_unused(a); CREATE TEMP TRIGGER broken AFTER INSERT ON work_order BEGIN SELECT absent; END; DROP TABLE local_unused; DROP TRIGGER temp.broken");
       connection.setAutoCommit(false);
       executeSql(connection, "DROP TABLE local_log");
       assertThatThrownBy(connection::commit).hasMessageContaining("a trigger on work_order");

@@ -50,9 +50,13 @@ record ScriptStatement(String sql, int line, StatementKind kind) {
   }
 
   boolean isPragmaOrVacuum() {
-    // Every commit resets defer_foreign_keys, so it belongs to the transaction.
-    return (kind == StatementKind.PRAGMA && !sql.matches("(?is)pragma\\s+defer_foreign_keys\\b.*"))
+    return kind == StatementKind.PRAGMA
         || (kind == StatementKind.MAINTENANCE && sql.matches("(?is)vacuum\\b.*"));
+  }
+
+  boolean namesForeignKeyDeferral() {
+    return kind == StatementKind.PRAGMA
+        && SqlStatement.parse(sql).containsName("defer_foreign_keys");
   }
 
   String describeLocation() {

@@ -58,7 +58,7 @@ public final class SqlExecutor {
     List<ScriptStatement> trailingStatements = statements.subList(endIndex, statements.size());
     trailingStatements.forEach(this::checkStatement);
     statements.subList(0, startIndex).forEach(this::executeStatement);
-    executeBody(statements.subList(startIndex, endIndex));
+    executeBody(statements.subList(0, startIndex), statements.subList(startIndex, endIndex));
     try {
       trailingStatements.forEach(this::executeStatement);
     } catch (SynclineException exception) {
@@ -89,7 +89,8 @@ public final class SqlExecutor {
     return new SynclineException(cause.getMessage() + "; " + statement.describeLocation(), cause);
   }
 
-  private void executeBody(List<ScriptStatement> body) throws SQLException {
+  private void executeBody(List<ScriptStatement> leadingStatements, List<ScriptStatement> body)
+      throws SQLException {
     boolean hasWrite =
         body.stream()
             .map(ScriptStatement::kind)
@@ -99,6 +100,10 @@ public final class SqlExecutor {
             && body.stream().noneMatch(ScriptStatement::conflictsWithTransaction);
     if (needsTransaction) {
       executeSql(hasWrite ? "BEGIN IMMEDIATE" : "BEGIN DEFERRED");
+      // Every commit resets this pragma, including its own.
+      leadingStatements.stream()
+          .filter(ScriptStatement::namesForeignKeyDeferral)
+          .forEach(this::executeStatement);
     }
     body.forEach(this::executeStatement);
     if (needsTransaction) {

@@ -51,6 +51,14 @@ class SqlExecutorTest {
     executor.executeAtomically(
         "PRAGMA defer_foreign_keys = ON; INSERT INTO t VALUES (1, 2); INSERT INTO t VALUES (2, 1); SELECT count(*) AS n FROM t");
     assertThat(output.toString().lines()).containsExactly("n", "2");
+    assertThatThrownBy(
+            () ->
+                executor.executeAtomically(
+                    "PRAGMA defer_foreign_keys = ON; PRAGMA foreign_keys = ON; DELETE FROM t; INSERT INTO t VALUES (3, 9); PRAGMA foreign_keys = ON; PRAGMA defer_foreign_keys = OFF"))
+        .hasMessageContaining("FOREIGN KEY");
+    executor.rollBackOpenTransaction();
+    executor.executeAtomically("SELECT sum(id) AS n FROM t");
+    assertThat(output.toString().lines()).endsWith("n", "3");
   }
 
   @Test

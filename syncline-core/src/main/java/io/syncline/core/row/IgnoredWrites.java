@@ -24,7 +24,8 @@ import java.util.stream.Stream;
  * <p>A write is ignored if its adjacent values give the same result, and the transform converts no
  * other value either: each gives that result or stays unchanged. So an assignment ignores a write,
  * whereas a recoding or a rounding applies it. The second condition may hold for the whole chain of
- * transforms or for one of its steps, and is not needed if the result is NULL.
+ * transforms or for one of its steps. A write that becomes NULL is also ignored, unless the
+ * transform names its value.
  */
 public final class IgnoredWrites {
   private static final long DISTANT_OFFSET = 1_000_000_000_000_003L;
@@ -62,13 +63,19 @@ public final class IgnoredWrites {
       return false;
     }
     List<Value> results = deriveResults(successors, row, write);
+    if (!value.equals(Value.NULL)
+        && results.stream().allMatch(Value.NULL::equals)
+        && !literalsByColumnId
+            .computeIfAbsent(write.columnId(), this::findLiterals)
+            .contains(value)) {
+      return !isShownInAnyColumn(row, write);
+    }
     return !results.contains(value)
         && streamAdjacentValues(value)
             .allMatch(
                 probe -> deriveResults(successors, row, write.withValue(probe)).equals(results))
         && !isShownInAnyColumn(row, write)
-        && (results.stream().allMatch(Value.NULL::equals)
-            || streamDistantValues(write)
+        && (streamDistantValues(write)
                 .allMatch(
                     probe -> {
                       List<Value> probed = deriveResults(successors, row, write.withValue(probe));

@@ -189,6 +189,9 @@ final class DataTracer {
   }
 
   private void traceSelection(CopyStatement copy, TableLineage source, TableLineage target) {
+    if (source.canReuseKeys()) {
+      target.markKeyReuse();
+    }
     if (!copy.selection().isEmpty() || source.hasDeletedRows()) {
       target.markDeletedRows();
     }

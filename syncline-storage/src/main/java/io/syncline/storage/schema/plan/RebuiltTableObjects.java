@@ -150,7 +150,7 @@ final class RebuiltTableObjects {
     for (SchemaObject object : objectsByName.values()) {
       if (object.isTrigger()
           && object.belongsTo(oldName)
-          && assignedNames.contains(foldCase(oldName))
+          && (isDetached(object) || assignedNames.contains(foldCase(oldName)))
           && draft.findObject("table", oldName).isEmpty()
           && draft.findObject("trigger", object.name()).isEmpty()
           && !hasReplacement(object, newName)) {

@@ -112,8 +112,10 @@ final class ResidualFootprint {
     assignedNames.forEach(name -> table.markResidual(name, !keepsColumnIds));
     // An assigned key can be the former key of another row, whose late edits then reach this one.
     boolean assignsKey = assignedNames.stream().anyMatch(name -> isKeyColumn(table, name));
-    if (assignsKey) {
-      table.markAssignedKey();
+    // A later file can refill an emptied table.
+    if (assignsKey
+        || (statement.containsSequence("DELETE", "FROM") && !statement.containsSequence("WHERE"))) {
+      table.markKeyReuse();
     }
     if (assignsKey || resolvesConflicts(statement, table)) {
       addAllColumns(table);

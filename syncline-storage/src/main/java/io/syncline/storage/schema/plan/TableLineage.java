@@ -156,7 +156,7 @@ final class TableLineage {
     return canReuseKeys || (hasFreedKeys && hasResidualRows);
   }
 
-  void markAssignedKey() {
+  void markKeyReuse() {
     canReuseKeys = true;
   }
 
