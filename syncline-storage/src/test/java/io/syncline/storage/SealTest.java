@@ -9,8 +9,12 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
+import io.syncline.storage.batch.BodyStore;
+import io.syncline.storage.batch.StagingLock;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.Restamping;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seals and merges with an outbox that is read before the write lock is taken. */
 class SealTest {
@@ -67,6 +73,69 @@ class SealTest {
     insertRows(6, 1, "'done'");
 
     assertThat(author.sealEdits()).extracting(BatchHeader::editCount).containsExactly(2L, 3L, 1L);
+    assertPeerConverges();
+  }
+
+  @Test
+  void commitsLargeBodyBeforeSealTransaction() {
+    insertRows(1, 12, "randomblob(3000000)");
+
+    author.sealEdits(() -> assertThat(countBodyBytes()).isGreaterThan(36_000_000));
+    assertPeerConverges();
+  }
+
+  @Test
+  void deletesStagedBodyOfCancelledSeal() {
+    insertRows(1, 12, "randomblob(3000000)");
+    assertSealIsCancelled();
+    assertThat(countBodyBytes()).isZero();
+
+    author.sealEdits();
+    assertPeerConverges();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "DELETE FROM _syncline_body WHERE start > 9000000"})
+  void deletesStagedBodyAfterCrash(String truncationSql) {
+    insertRows(1, 12, "randomblob(3000000)");
+    List<Path> crashFiles = List.of(directory.resolve("same.db"), directory.resolve("edited.db"));
+    author.sealEdits(
+        () -> crashFiles.forEach(file -> DatabaseFiles.copyPages(author.getDatabase(), file)));
+
+    for (Path file : crashFiles) {
+      try (Replica restarted = Replica.open(file, fleet)) {
+        restarted.getDatabase().executeScript(truncationSql);
+        if (file.endsWith("edited.db")) {
+          restarted.getDatabase().execute("INSERT INTO job(id) VALUES (13)");
+        }
+        assertThat(restarted.sealEdits()).hasSize(1);
+        assertThat(queryRows(restarted, "SELECT count(DISTINCT body_id) FROM _syncline_body"))
+            .containsExactly("1");
+        assertThat(BodyStore.findDefect(restarted.getDatabase())).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void keepsStagedBodyInUseAndOmitsItFromSnapshot() {
+    insertRows(1, 12, "randomblob(3000000)");
+    Path snapshotFile = directory.resolve("snapshot.db");
+    StagingLock.callShared(
+        author.getDatabase(),
+        () -> {
+          assertSealIsCancelled();
+          insertRows(13, 1, "1");
+          author.writeSnapshot(snapshotFile);
+          return true;
+        });
+
+    assertThat(countBodyBytes()).isGreaterThan(72_000_000);
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      assertThat(snapshot.queryLong("SELECT count(*) FROM _syncline_body")).isZero();
+    }
+    insertRows(14, 1, "1");
+    author.sealEdits();
+    assertThat(countBodyBytes()).isLessThan(72_000_000);
     assertPeerConverges();
   }
 
@@ -176,6 +245,10 @@ class SealTest {
         Text.format(
             "WITH n(i) AS (SELECT %d UNION ALL SELECT i + 1 FROM n LIMIT %d) INSERT INTO job(id, state) SELECT i, %s FROM n",
             firstId, rowCount, stateSql));
+  }
+
+  private long countBodyBytes() {
+    return author.getDatabase().queryLong("SELECT sum(length(bytes)) FROM _syncline_body");
   }
 
   private void assertSealIsCancelled() {

@@ -18,6 +18,9 @@ import java.security.MessageDigest;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.sqlite.SQLiteErrorCode;
 
 /**
@@ -29,6 +32,11 @@ public final class BodyStore {
   private static final int PART_BYTES = 256 << 10;
   private static final int PARTS_PER_DELETION = 64;
   private static final String DELETED_BODY_ID = "deleted_body_id";
+
+  private static final long BYTES_PER_STAGING_TRANSACTION = 8 << 20;
+
+  /** Ids from this one on are derived from a batch's hash, and smaller ones from a counter. */
+  private static final long MIN_STAGED_BODY_ID = 1L << 62;
 
   private final Database database;
 
@@ -93,12 +101,81 @@ public final class BodyStore {
     metadata.addToCounter("last_body_id", 1);
     long bodyId = metadata.getLong("last_body_id");
     for (long start = 0; start < body.getSize(); start += PART_BYTES) {
-      byte[] part = body.read(start, (int) Math.min(PART_BYTES, body.getSize() - start));
-      database.execute(
-          "INSERT INTO _syncline_body VALUES (?, ?, ?)", bodyId, start, Parity.encodeContent(part));
+      storePart(body, bodyId, start);
     }
+    return createReference(batch, bodyId);
+  }
+
+  /** Equal ids mean equal parts, so processes can stage one batch concurrently. */
+  static long computeStagedBodyId(Hash batchHash) {
+    return MIN_STAGED_BODY_ID | (batchHash.high() >>> 2);
+  }
+
+  /** Stores the body of {@code batch} in several calls of {@code transactionRunner}. */
+  void stageBody(Batch batch, Consumer<Runnable> transactionRunner) {
+    long size = batch.body().getSize();
+    for (long offset = 0; offset < size; offset += BYTES_PER_STAGING_TRANSACTION) {
+      long start = offset;
+      long end = Math.min(size, start + BYTES_PER_STAGING_TRANSACTION);
+      transactionRunner.accept(() -> storeMissingParts(batch, start, end));
+    }
+  }
+
+  /** Like {@link #copyBatch}, but reuses the parts that remain from {@link #stageBody}. */
+  Reference completeStagedBody(Batch batch) {
+    storeMissingParts(batch, 0, batch.body().getSize());
+    return createReference(batch, computeStagedBodyId(batch.hash()));
+  }
+
+  private void storeMissingParts(Batch batch, long startOffset, long endOffset) {
+    long bodyId = computeStagedBodyId(batch.hash());
+    for (long start = startOffset; start < endOffset; start += PART_BYTES) {
+      if (database.queryLong(
+              "SELECT 1 FROM _syncline_body WHERE body_id = ? AND start = ?", bodyId, start)
+          == 0) {
+        storePart(batch.body(), bodyId, start);
+      }
+    }
+  }
+
+  private void storePart(ByteSource body, long bodyId, long start) {
+    byte[] part = body.read(start, (int) Math.min(PART_BYTES, body.getSize() - start));
+    database.execute(
+        "INSERT INTO _syncline_body VALUES (?, ?, ?)", bodyId, start, Parity.encodeContent(part));
+  }
+
+  private static Reference createReference(Batch batch, long bodyId) {
     return new Reference(
-        describeBatch(batch.header().encode(), batch.hash(), bodyId, body.getSize()), bodyId);
+        describeBatch(batch.header().encode(), batch.hash(), bodyId, batch.body().getSize()),
+        bodyId);
+  }
+
+  /** Deletes the staged bodies that no sealed batch has, in short transactions. */
+  void deleteUnusedBodies(Consumer<Runnable> transactionRunner) {
+    while (findUnusedBodyId().isPresent()) {
+      transactionRunner.accept(() -> findUnusedBodyId().ifPresent(this::deleteParts));
+    }
+  }
+
+  /** Compares both the id and the hash, so that one damaged column cannot cost a body. */
+  Optional<Long> findUnusedBodyId() {
+    Set<Long> bodyIds =
+        new TreeSet<>(
+            database.queryList(
+                "SELECT DISTINCT body_id FROM _syncline_body WHERE body_id >= ?",
+                row -> row.getLong(0),
+                MIN_STAGED_BODY_ID));
+    if (!bodyIds.isEmpty()) {
+      database.forEachRow(
+          "SELECT body_id, hash FROM _syncline_sealed WHERE body_id >= ? OR body_size > ?",
+          row -> {
+            bodyIds.remove(row.getLong(0));
+            bodyIds.remove(computeStagedBodyId(row.getHash(1)));
+          },
+          MIN_STAGED_BODY_ID,
+          BYTES_PER_STAGING_TRANSACTION);
+    }
+    return bodyIds.stream().findFirst();
   }
 
   /** Maps the result columns header and hash, at the indexes 0 and 1. */

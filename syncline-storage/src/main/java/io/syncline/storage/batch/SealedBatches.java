@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 public final class SealedBatches {
   private static final String SELECT = "SELECT header, hash FROM _syncline_sealed ";
   private static final int NO_RECEIPT = -1;
+  private static final long MAX_UNSTAGED_BYTES = 32 << 20;
   private static final String REPLICATED_SEQUENCE = "replicated_sequence";
 
   private final Database database;
@@ -208,13 +209,46 @@ public final class SealedBatches {
   public void clear() {
 
     deleteBatches(" FROM _syncline_sealed");
+    bodies.deleteUnusedBodies(database::runInTransaction);
     setChainHead(ChainHead.EMPTY);
     metadata.setValue(REPLICATED_SEQUENCE, 0);
   }
 
   /** Appends {@code batch}, which follows the chain head, inside the caller's transaction. */
   public void appendBatch(Batch batch, long nowMillis) {
-    BodyStore.Reference stored = bodies.copyBatch(batch);
+    insertBatch(batch, bodies.copyBatch(batch), nowMillis);
+  }
+
+  /**
+   * Stores a large body ahead of {@link #appendStagedBatch}, in short transactions. Call {@link
+   * #deleteUnusedBodies} afterwards.
+   */
+  public void stageBatch(Batch batch, Consumer<Runnable> transactionRunner) {
+    if (needsStaging(batch)) {
+      bodies.stageBody(batch, transactionRunner);
+    }
+  }
+
+  /** Like {@link #appendBatch}, for a new batch. Stores whatever {@link #stageBatch} has not. */
+  public void appendStagedBatch(Batch batch, long nowMillis) {
+    insertBatch(
+        batch,
+        needsStaging(batch) ? bodies.completeStagedBody(batch) : bodies.copyBatch(batch),
+        nowMillis);
+  }
+
+  /** Deletes the staged bodies that no batch has, unless the {@link StagingLock} is held. */
+  public void deleteUnusedBodies(Consumer<Runnable> transactionRunner) {
+    if (bodies.findUnusedBodyId().isPresent()) {
+      StagingLock.runExclusiveIfFree(database, () -> bodies.deleteUnusedBodies(transactionRunner));
+    }
+  }
+
+  public static boolean needsStaging(Batch batch) {
+    return batch.body().getSize() > MAX_UNSTAGED_BYTES;
+  }
+
+  private void insertBatch(Batch batch, BodyStore.Reference stored, long nowMillis) {
     database.execute(
         """
         INSERT INTO _syncline_sealed(sequence, hash, header, body_id, body_size, edit_count, sealed_at)

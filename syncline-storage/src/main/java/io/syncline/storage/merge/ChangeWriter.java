@@ -5,7 +5,9 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
 import io.syncline.storage.conflict.ConflictDetector;
+import io.syncline.storage.page.file.PlanTooLargeException;
 import io.syncline.storage.row.GeneratedValues;
 import io.syncline.storage.row.GroupingTableWriter;
 import io.syncline.storage.row.RowClocks;
@@ -17,13 +19,14 @@ import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes folded changes to the application's tables within one merge transaction. */
 final class ChangeWriter implements AutoCloseable {
   private static final long MAX_PENDING_DROPPED_BYTES = 8 << 20;
+  private static final long MAX_DEFERRED_BYTES = 32 << 20;
 
   private final MergeStores stores;
   private final Catalog catalog;
@@ -35,18 +38,31 @@ final class ChangeWriter implements AutoCloseable {
   private boolean areUnsealedRowsCurrent;
   private @Nullable TableMerger merger;
   private long pendingDroppedBytes;
+  private long deferredByteCount;
   private ConflictDetector.Context conflictContext;
 
-  private record QueuedRowWriter(InternalRowWriter target, Executor queue)
+  private record QueuedRowWriter(InternalRowWriter target, ObjLongConsumer<Runnable> queue)
       implements InternalRowWriter {
     @Override
     public void putRow(String tableName, @Nullable Object... values) {
-      queue.execute(() -> target.putRow(tableName, values));
+      queue.accept(() -> target.putRow(tableName, values), countBytes(values));
     }
 
     @Override
     public void deleteRow(String tableName, Object... keyValues) {
-      queue.execute(() -> target.deleteRow(tableName, keyValues));
+      queue.accept(() -> target.deleteRow(tableName, keyValues), countBytes(keyValues));
+    }
+
+    private static long countBytes(@Nullable Object... values) {
+      long byteCount = 0;
+      for (Object value : values) {
+        if (value instanceof Value cellValue) {
+          byteCount += cellValue.getByteCount();
+        } else if (value instanceof byte[] bytes) {
+          byteCount += bytes.length;
+        }
+      }
+      return byteCount;
     }
   }
 
@@ -95,7 +111,11 @@ final class ChangeWriter implements AutoCloseable {
   void recomputeGeneratedValues(TableChanges changes) {
     if (!changes.rows().isEmpty()) {
       GeneratedValues.planUpdate(stores.database, changes.table(), changes.rows())
-          .ifPresent(this::runOrDefer);
+          .ifPresent(
+              update ->
+                  runOrDefer(
+                      update,
+                      changes.rows().stream().mapToLong(row -> row.key().getBytes().length).sum()));
     }
   }
 
@@ -149,10 +169,14 @@ final class ChangeWriter implements AutoCloseable {
                   ? new GroupingTableWriter(stores.database, table)
                   : new SqlTableWriter(stores.database, table),
               internalWriter,
-              (column, row) -> runOrDefer(() -> stores.missed.recordFailure(table, column, row)),
+              (column, row) ->
+                  runOrDefer(
+                      () -> stores.missed.recordFailure(table, column, row),
+                      row.estimateHeapBytes()),
               (row, write) ->
                   runOrDefer(
-                      () -> stores.discarded.recordIgnoredWrite(stores.schema, table, row, write)),
+                      () -> stores.discarded.recordIgnoredWrite(stores.schema, table, row, write),
+                      row.estimateHeapBytes()),
               conflictContext);
     }
     return merger;
@@ -168,14 +192,25 @@ final class ChangeWriter implements AutoCloseable {
   private void addDroppedValues(Table table, List<RowState> rows) {
     pendingWrites.add(() -> stores.dropped.storeValues(table, rows, stores.clock.getEpochMillis()));
     pendingDroppedBytes += rows.stream().mapToLong(RowState::estimateHeapBytes).sum();
-    if (!isDeferred && pendingDroppedBytes > MAX_PENDING_DROPPED_BYTES) {
+    if (isDeferred) {
+      checkDeferredBytes();
+    } else if (pendingDroppedBytes > MAX_PENDING_DROPPED_BYTES) {
       runPendingWrites();
     }
   }
 
-  private void runOrDefer(Runnable write) {
+  private void checkDeferredBytes() {
+    if (deferredByteCount + pendingDroppedBytes > MAX_DEFERRED_BYTES) {
+      throw new PlanTooLargeException("deferred writes exceed " + MAX_DEFERRED_BYTES + " bytes");
+    }
+  }
+
+  /** {@code byteCount} is the size of the values that {@code write} retains. */
+  private void runOrDefer(Runnable write, long byteCount) {
     if (isDeferred) {
       pendingWrites.add(write);
+      deferredByteCount += byteCount;
+      checkDeferredBytes();
     } else {
       write.run();
     }

@@ -17,6 +17,9 @@ public final class SealPreparer implements AutoCloseable {
   /** Fewer outbox records are encoded in less time than a connection takes to open. */
   private static final long MIN_RECORD_COUNT = 5_000;
 
+  /** Larger values take too long to encode under the write lock, whatever the record count. */
+  private static final long MIN_BYTE_COUNT = 8 << 20;
+
   private final Database database;
   private final Outbox outbox;
   private final ReplicaSchema schema;
@@ -43,13 +46,15 @@ public final class SealPreparer implements AutoCloseable {
     this.clock = clock;
   }
 
-  /** Starts encoding, unless the outbox has few records that no earlier call covers. */
+  /** Starts encoding, unless the outbox has little that no earlier call covers. */
   public void startEncoding() {
     startEncoding(null);
   }
 
   private void startEncoding(@Nullable ReadPosition sealedPosition) {
-    if (outbox.countRecordsAfter(result != null ? maxSequence : 0) < MIN_RECORD_COUNT) {
+    long coveredSequence = result != null ? maxSequence : 0;
+    if (outbox.countRecordsAfter(coveredSequence) < MIN_RECORD_COUNT
+        && outbox.countBytesAfter(coveredSequence) < MIN_BYTE_COUNT) {
       return;
     }
     // The reconciliation seldom appends an edit, so the encoding does not wait for it.

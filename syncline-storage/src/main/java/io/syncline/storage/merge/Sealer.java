@@ -5,6 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.batch.StagingLock;
 import io.syncline.storage.conflict.ConcurrentDeletes;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.page.file.PlanTooLargeException;
@@ -20,8 +21,10 @@ import org.slf4j.LoggerFactory;
 final class Sealer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Sealer.class);
 
-  /** The row clocks of larger batches might not fit the heap. */
+  /** The row clocks of batches above both limits might not fit the heap. */
   private static final long MAX_RESOLVED_BYTES = 32 << 20;
+
+  private static final long MAX_RESOLVED_EDIT_COUNT = 100_000;
 
   private final MergeStores stores;
   private final SealedBatches sealedBatches;
@@ -49,13 +52,48 @@ final class Sealer {
     do {
       try (EncodedEdits prepared =
           preparer.takeEncodedEdits(sealed != null ? sealed.getPosition() : null)) {
-        sealed = commitOldestEdits(prepared);
+        sealed = stageAndCommitEdits(prepared);
       }
       sealed.getBatches().forEach(batch -> headers.add(batch.header()));
     } while (sealed.getLastSequence() < targetSequence);
+    sealedBatches.deleteUnusedBodies(this::runDurableTransaction);
     new ConcurrentDeletes(stores.database, stores.siteId)
         .resolveCandidates(stores.schema::getCatalog, stores.outbox, stores.clock.getEpochMillis());
     return headers;
+  }
+
+  private EncodedEdits stageAndCommitEdits(@Nullable EncodedEdits prepared) {
+    if (prepared == null || prepared.getBatches().stream().noneMatch(SealedBatches::needsStaging)) {
+      return commitOldestEdits(prepared);
+    }
+    sealedBatches.deleteUnusedBodies(this::runDurableTransaction);
+    try {
+      return StagingLock.callShared(
+          stores.database,
+          () -> {
+            for (Batch batch : prepared.getBatches()) {
+              sealedBatches.stageBatch(batch, this::runDurableTransaction);
+            }
+            return commitOldestEdits(prepared);
+          });
+    } catch (RuntimeException e) {
+      try {
+        sealedBatches.deleteUnusedBodies(this::runDurableTransaction);
+      } catch (RuntimeException deletionFailure) {
+        e.addSuppressed(deletionFailure);
+      }
+      throw e;
+    }
+  }
+
+  /** Without an fsync here, the seal would flush all staged parts under the write lock. */
+  private void runDurableTransaction(Runnable work) {
+    stores.connection.callInTransaction(
+        true,
+        () -> {
+          work.run();
+          return true;
+        });
   }
 
   /** A {@code local_*} trigger or schema drift can fail the refresh, and roll the seal back. */
@@ -76,11 +114,7 @@ final class Sealer {
 
   /** Does, without the write lock, what takes longest in storing {@code prepared}. */
   private @Nullable ResolvedRows resolveRows(@Nullable EncodedEdits prepared) {
-    if (prepared == null
-        || prepared.getBatches().stream()
-                .mapToLong(batch -> batch.header().decodedByteCount())
-                .sum()
-            > MAX_RESOLVED_BYTES) {
+    if (prepared == null || !canResolveOnHeap(prepared.getBatches())) {
       return null;
     }
     return stores
@@ -104,6 +138,12 @@ final class Sealer {
               return Optional.of(new ResolvedRows(changeToken, writer));
             })
         .orElse(null);
+  }
+
+  private static boolean canResolveOnHeap(List<Batch> batches) {
+    List<BatchHeader> headers = batches.stream().map(Batch::header).toList();
+    return headers.stream().mapToLong(BatchHeader::decodedByteCount).sum() <= MAX_RESOLVED_BYTES
+        || headers.stream().mapToLong(BatchHeader::editCount).sum() <= MAX_RESOLVED_EDIT_COUNT;
   }
 
   private void writeRows(EncodedEdits encoded, ChangeWriter writer, boolean refreshesRows) {
@@ -178,7 +218,7 @@ final class Sealer {
     stores.missed.checkBatches(encoded.getBatches(), stores.schema);
     stores.applied.recordApplied(encoded.getBatches());
     for (Batch batch : encoded.getBatches()) {
-      sealedBatches.appendBatch(batch, stores.clock.getEpochMillis());
+      sealedBatches.appendStagedBatch(batch, stores.clock.getEpochMillis());
 
       stores.held.releaseBatch(stores.siteId, batch.hash()); // A clone may have sealed it too.
     }

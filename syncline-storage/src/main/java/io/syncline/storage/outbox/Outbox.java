@@ -16,6 +16,8 @@ import io.syncline.storage.sqlite.InternalRowWriter;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +112,18 @@ public final class Outbox {
   /** Returns the number of records after {@code sequence}; an edit has two or more. O(1). */
   public long countRecordsAfter(long sequence) {
     return getLastSequence() - Math.max(sequence, getRemovedSequence());
+  }
+
+  /** Returns the size of the values after {@code sequence}. It reads only the records' headers. */
+  public long countBytesAfter(long sequence) {
+    return database.queryLong(
+        Text.format(
+            "SELECT %s FROM %s WHERE sequence > ?",
+            IntStream.range(0, RecordKind.SLOT_COUNT)
+                .mapToObj(index -> "total(octet_length(v" + index + "))")
+                .collect(Collectors.joining("+")),
+            OutboxSql.TABLE),
+        sequence);
   }
 
   /** Returns the number of unsealed row-level edits. A key change counts as two. */
