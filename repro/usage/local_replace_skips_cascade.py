@@ -14,11 +14,13 @@ CREATE TABLE local_line(draft_id INTEGER REFERENCES local_draft ON DELETE CASCAD
 TRIGGER = "CREATE TRIGGER local_draft_delete AFTER DELETE ON local_draft BEGIN SELECT 1; END;"
 
 
-def replace_local_parent(fleet: Fleet, is_control: bool, trigger_sql: str = TRIGGER) -> None:
+def replace_local_parent(fleet: Fleet, is_control: bool, trigger_sql: str = TRIGGER, device_sql: str = "") -> None:
     fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY);")
     fleet.publish_migration(LOCAL_TABLES + ("" if is_control else trigger_sql))
     fleet.add_devices("a")
     fleet.execute_sql("a", "INSERT INTO local_draft VALUES (1); INSERT INTO local_line VALUES (1)")
+    if device_sql and not is_control:
+        fleet.execute_sql("a", device_sql)
     fleet.publish_migration("PRAGMA foreign_keys = ON; REPLACE INTO local_draft VALUES (1);")
     fleet.sync_all()
     fleet.check_all_devices("SELECT * FROM local_line", [])

@@ -51,7 +51,8 @@ public final class UserTriggers {
     return cursor.skipIfAt(event) ? addCondition(sql, condition) : sql;
   }
 
-  private static String addCondition(String sql, String condition) {
+  /** Adds {@code condition} to the WHEN clause of the trigger {@code sql}. Idempotent. */
+  public static String addCondition(String sql, String condition) {
     if (sql.contains(condition)) {
       return sql;
     }
@@ -64,15 +65,23 @@ public final class UserTriggers {
     if (keyword.matches("BEGIN")) {
       return head + " " + sql.substring(keyword.start());
     }
-    while (!cursor.isAt("BEGIN")) {
-      cursor.skipIfAt("."); // The next token is a column name, even if it is "begin".
-      cursor.skipTokenOrGroup();
-    }
-    int bodyStart = cursor.readToken().start();
+    int bodyStart = findBeginToken(sql).start();
     return head
         + " AND ("
         + sql.substring(keyword.getEnd(), bodyStart)
         + ") "
         + sql.substring(bodyStart);
+  }
+
+  /** Returns the keyword that starts the body of the trigger {@code sql}. */
+  public static Token findBeginToken(String sql) {
+    TokenCursor cursor = SqlStatement.parse(sql).skipObjectName();
+    cursor.skipPast("ON");
+    cursor.readQualifiedName();
+    while (!cursor.isAt("BEGIN")) {
+      cursor.skipIfAt("."); // The next token is a column name, even if it is "begin".
+      cursor.skipTokenOrGroup();
+    }
+    return cursor.readToken();
   }
 }

@@ -35,6 +35,13 @@ class LocalObjectMigrationTest {
       CREATE INDEX local_search_notes ON job(notes);
       """;
 
+  private static final String LIST_SQL =
+      """
+      CREATE TABLE local_list(id INTEGER PRIMARY KEY, revision);
+      CREATE TABLE local_item(id REFERENCES local_list ON DELETE CASCADE);
+      INSERT INTO local_list VALUES (1, 0), (2, 0), (3, 0), (4, 0); INSERT INTO local_item VALUES (1), (2), (3);
+      """;
+
   private MigrationFleet fleet;
 
   @BeforeEach
@@ -253,6 +260,54 @@ class LocalObjectMigrationTest {
           .startsWith("-3");
     }
     assertPlainRows("SELECT id FROM local_log ORDER BY id");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REPLACE INTO local_list VALUES (1, 0), (2, 5)",
+        "UPDATE OR REPLACE local_list SET id = 1 WHERE id = 4",
+        "UPDATE local_list SET revision = 7",
+        "DELETE FROM local_list WHERE id = 3"
+      })
+  void cascadesBesideTriggerThatWritesItsOwnTable(String statement) {
+    String schemaSql =
+        LIST_SQL
+            + """
+            CREATE TABLE local_log(id);
+            CREATE TRIGGER local_list_insert AFTER INSERT ON local_list BEGIN
+              UPDATE local_list SET revision = revision + 10 WHERE id = last_insert_rowid(); END;
+            CREATE TRIGGER local_list_update AFTER UPDATE ON local_list FOR EACH ROW WHEN new.id = 1 OR new.id = 3 -- Odd.
+              BEGIN UPDATE local_list SET revision = CASE WHEN 1 THEN revision + 1 END WHERE id = new.id; END;
+            CREATE TRIGGER local_list_delete AFTER DELETE ON local_list BEGIN INSERT INTO local_log VALUES (old.id); END;
+            """;
+    String dataSql = "PRAGMA foreign_keys = ON; " + statement;
+    fleet.migrate(schemaSql);
+    fleet.migrate(dataSql);
+    try (Database plain = Database.createInMemory()) {
+      plain.executeScript("PRAGMA recursive_triggers = OFF;" + schemaSql + dataSql);
+      for (String query :
+          List.of(
+              "SELECT * FROM local_list",
+              "SELECT * FROM local_item",
+              "SELECT * FROM local_log",
+              "SELECT sql FROM sqlite_schema WHERE type = 'trigger' AND name LIKE 'local%'")) {
+        assertThat(TestSite.queryRows(fleet.laptop.getDatabase(), query))
+            .isEqualTo(TestSite.queryRows(plain, query));
+      }
+    }
+  }
+
+  @Test
+  void refusesReplaceWhoseCascadeCannotRun() {
+    fleet.migrate(
+        LIST_SQL
+            + "CREATE TRIGGER local_touch AFTER UPDATE ON local_list BEGIN UPDATE local_list SET revision = 1; SELECT RAISE(IGNORE); END");
+    assertThatThrownBy(() -> fleet.migrate("REPLACE INTO local_list VALUES (1, 0)"))
+        .hasMessageContaining("DELETE the rows first");
+    fleet.migrate("DELETE FROM local_list WHERE id = 1; INSERT INTO local_list VALUES (1, 0)");
+    assertThat(TestSite.queryRows(fleet.laptop.getDatabase(), "SELECT id FROM local_item"))
+        .containsExactly("2", "3");
   }
 
   @Test

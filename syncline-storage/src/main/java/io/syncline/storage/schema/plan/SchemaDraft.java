@@ -204,6 +204,12 @@ public final class SchemaDraft implements AutoCloseable {
     session.compileStatement(entry);
     if (localStatements.recordIfLocal(
         session.isEnforcingForeignKeys() ? markForeignKeyActions(entry) : entry)) {
+      if (session.isEnforcingForeignKeys()
+          && ForeignKeyActions.skipsReplaceActions(database, entry.parsed())) {
+        diagnostics.addObstacle(
+            "the triggers of this local table keep REPLACE from running its ON DELETE actions",
+            "DELETE the rows first, and use INSERT OR ABORT or UPDATE OR ABORT");
+      }
       diagnostics.addLineEffect(entry.line(), "runs on every site, on its own rows");
       return;
     }

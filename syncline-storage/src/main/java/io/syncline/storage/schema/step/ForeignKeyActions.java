@@ -34,6 +34,14 @@ public final class ForeignKeyActions {
 
   private record ColumnPair(String childColumn, String parentColumn, String defaultSql) {}
 
+  /** With recursion, {@code deleteTriggers} are suspended and {@code guardedTriggers} guarded. */
+  private record ActionPlan(
+      Map<Reference, List<ColumnPair>> references,
+      boolean replacesParent,
+      boolean canRecurse,
+      List<SchemaObject> deleteTriggers,
+      List<SchemaObject> guardedTriggers) {}
+
   private ForeignKeyActions() {}
 
   /** Runs {@code sql}. It checks no constraint, because a site's rows must not fail a migration. */
@@ -58,29 +66,53 @@ public final class ForeignKeyActions {
     }
   }
 
+  /** Returns whether {@code statement} can replace a row without running its ON DELETE actions. */
+  public static boolean skipsReplaceActions(Database database, SqlStatement statement) {
+    ActionPlan plan = planActions(database, statement);
+    return !plan.canRecurse() && plan.replacesParent();
+  }
+
   private static void executeDataStatement(Database database, String sql) {
+    ActionPlan plan = planActions(database, SqlStatement.parse(sql));
+    List<String> triggerNames = new ArrayList<>();
+    plan.references()
+        .forEach(
+            (reference, columns) -> {
+              String name = TRIGGER_PREFIX + triggerNames.size();
+              database.executeScript(
+                  "CREATE TEMP TRIGGER " + name + formatTrigger(reference, columns));
+              triggerNames.add(name);
+            });
+    long wasRecursive = database.queryLong("PRAGMA recursive_triggers");
+    boolean enablesRecursion = plan.canRecurse() && wasRecursive == 0;
+    List<SchemaObject> suspendedTriggers = enablesRecursion ? plan.deleteTriggers() : List.of();
+    suspendedTriggers.forEach(trigger -> trigger.drop(database));
+    database.executeScript("PRAGMA recursive_triggers = " + (enablesRecursion ? 1 : wasRecursive));
+    try {
+      if (enablesRecursion && !plan.guardedTriggers().isEmpty()) {
+        RecursionGuards.runGuarded(
+            database, plan.guardedTriggers(), () -> database.executeScript(sql));
+      } else {
+        database.executeScript(sql);
+      }
+    } finally {
+      database.executeScript("PRAGMA recursive_triggers = " + wasRecursive);
+    }
+    triggerNames.forEach(name -> database.executeScript("DROP TRIGGER temp." + name));
+    suspendedTriggers.forEach(trigger -> database.executeScript(trigger.sql()));
+  }
+
+  /** Cycles and REPLACE need recursion, which must not apply to the application's triggers. */
+  private static ActionPlan planActions(Database database, SqlStatement statement) {
     List<String> tableNames =
         new ArrayList<>(
-            SqlStatement.parse(sql).findWrittenTables().stream()
-                .map(SqlText::foldCase)
-                .distinct()
-                .toList());
+            statement.findWrittenTables().stream().map(SqlText::foldCase).distinct().toList());
     Map<Reference, List<ColumnPair>> references = readReferences(database, tableNames);
-    List<String> triggerNames = new ArrayList<>();
-    references.forEach(
-        (reference, columns) -> {
-          String name = TRIGGER_PREFIX + triggerNames.size();
-          database.executeScript("CREATE TEMP TRIGGER " + name + formatTrigger(reference, columns));
-          triggerNames.add(name);
-        });
-    // Cycles and REPLACE need recursion, which must not apply to the application's triggers.
-    long wasRecursive = database.queryLong("PRAGMA recursive_triggers");
-    List<SchemaObject> triggers =
+    List<SchemaObject> objects =
         SchemaObject.readApplicationObjects(database).stream()
-            .filter(
-                object -> object.isTrigger() && tableNames.contains(foldCase(object.tableName())))
+            .filter(object -> tableNames.contains(foldCase(object.tableName())))
             .toList();
-    SqlStatement statement = SqlStatement.parse(sql);
+    List<SchemaObject> triggers = objects.stream().filter(SchemaObject::isTrigger).toList();
     // Without recursion, REPLACE fires no DELETE trigger.
     List<SchemaObject> deleteTriggers =
         triggers.stream()
@@ -90,24 +122,59 @@ public final class ForeignKeyActions {
                         && trigger.hasTriggerEvent("DELETE")
                         && trigger.belongsTo(tableNames.get(0)))
             .toList();
+    List<SqlStatement> nestingTriggers =
+        triggers.stream()
+            .map(SchemaObject::parseSql)
+            .filter(trigger -> writesTableOf(trigger, triggers))
+            .toList();
+    boolean replacesParent =
+        references.keySet().stream()
+                .anyMatch(
+                    reference ->
+                        reference.event().equals("DELETE")
+                            && reference.parentName().equals(tableNames.get(0)))
+            && !statement.containsSequence("DELETE")
+            && !statement.containsSequence("OR", "ABORT")
+            && (hasReplaceClause(statement)
+                || objects.stream()
+                    .anyMatch(
+                        object ->
+                            object.isTable()
+                                && object.belongsTo(tableNames.get(0))
+                                && hasReplaceClause(object.parseSql())));
+    // A suspended DELETE trigger would miss the DELETE of another trigger.
+    boolean usesGuards =
+        replacesParent
+            && !nestingTriggers.isEmpty()
+            && triggers.stream().allMatch(RecursionGuards::canGuard)
+            && nestingTriggers.stream()
+                .noneMatch(
+                    trigger ->
+                        trigger.containsSequence("DELETE", "FROM")
+                            && writesTableOf(trigger, deleteTriggers));
     boolean canRecurse =
         !references.isEmpty()
-            && triggers.stream()
-                .flatMap(trigger -> trigger.parseSql().findWrittenTables().stream())
-                .noneMatch(name -> hasTrigger(triggers, name))
+            && (nestingTriggers.isEmpty() || usesGuards)
             && references.keySet().stream()
                 .noneMatch(reference -> hasTrigger(deleteTriggers, reference.childName()));
-    List<SchemaObject> suspendedTriggers =
-        canRecurse && wasRecursive == 0 ? deleteTriggers : List.of();
-    suspendedTriggers.forEach(trigger -> trigger.drop(database));
-    database.executeScript("PRAGMA recursive_triggers = " + (canRecurse ? 1 : wasRecursive));
-    try {
-      database.executeScript(sql);
-    } finally {
-      database.executeScript("PRAGMA recursive_triggers = " + wasRecursive);
-    }
-    triggerNames.forEach(name -> database.executeScript("DROP TRIGGER temp." + name));
-    suspendedTriggers.forEach(trigger -> database.executeScript(trigger.sql()));
+    return new ActionPlan(
+        references,
+        replacesParent,
+        canRecurse,
+        deleteTriggers,
+        triggers.stream()
+            .filter(trigger -> usesGuards && !deleteTriggers.contains(trigger))
+            .toList());
+  }
+
+  private static boolean hasReplaceClause(SqlStatement statement) {
+    return statement.containsSequence("REPLACE", "INTO")
+        || statement.containsSequence("UPDATE", "OR", "REPLACE")
+        || statement.containsSequence("CONFLICT", "REPLACE");
+  }
+
+  private static boolean writesTableOf(SqlStatement statement, List<SchemaObject> triggers) {
+    return statement.findWrittenTables().stream().anyMatch(name -> hasTrigger(triggers, name));
   }
 
   private static boolean hasTrigger(List<SchemaObject> triggers, String tableName) {
