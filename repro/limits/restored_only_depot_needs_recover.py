@@ -7,11 +7,11 @@ from history.support import JOB_SCHEMA_SQL, NOTE_SQL
 from replication.support import try_sync
 
 
-def sync_with_restored_depot(fleet: Fleet, is_control: bool) -> None:
+def sync_with_restored_depot(fleet: Fleet, is_control: bool, author: str = "hq") -> None:
     fleet.start_headquarters(JOB_SCHEMA_SQL)
     fleet.add_devices("a")
     create_backup(fleet, "hq")
-    fleet.execute_sql("hq", "UPDATE job SET note = 'done' WHERE id = 1")
+    fleet.execute_sql(author, "UPDATE job SET note = 'done' WHERE id = 1")
     sync_until_note(fleet, "a", "done")
     restore_backup(fleet, "hq")
     if not is_control:
@@ -25,4 +25,5 @@ def sync_with_restored_depot(fleet: Fleet, is_control: bool) -> None:
     )
 
 
-run_scenario(sync_with_restored_depot)
+if __name__ == "__main__":
+    run_scenario(sync_with_restored_depot)

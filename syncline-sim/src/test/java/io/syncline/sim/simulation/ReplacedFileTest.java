@@ -156,15 +156,62 @@ class ReplacedFileTest extends SimulatedFleetTestBase {
   }
 
   @Test
+  void restoredOnlyDepotRegainsEditsOfDevicesWithoutLogs() {
+    SimulatedSite tablet = addDevice("tablet");
+    Path image = directory.resolve("image");
+    headquarters.writeImage(image);
+    insertJob(laptop, "a");
+    insertJob(tablet, "b");
+    List.of(laptop, tablet, laptop).forEach(this::syncDevice);
+    List.of(laptop, tablet).forEach(this::deleteLog);
+    restoreImage(headquarters, image);
+    insertJob(headquarters, "c");
+    List.of(laptop, tablet).forEach(this::syncDevice);
+    insertJob(laptop, "d");
+
+    assertThat(syncDevice(laptop).pullProblem()).isNull();
+    assertThat(syncDevice(tablet).pullProblem()).isNull();
+    settleFleet();
+    assertThat(readJobIds(headquarters)).containsExactly("a", "b", "c", "d");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deviceKeepsCollectedEditThatRestoredOnlyDepotLacks(boolean isOwnEdit) {
+    Path image = directory.resolve("image");
+    headquarters.writeImage(image);
+    insertJob(isOwnEdit ? laptop : headquarters, "a");
+    for (String jobId : List.of("b", "c", "d")) {
+      syncDevice(laptop);
+      syncDevice(laptop);
+      fleet.skipTime(Duration.ofDays(12));
+      insertJob(laptop, jobId);
+    }
+    syncDevice(laptop);
+    deleteLog(laptop);
+    restoreImage(headquarters, image);
+    insertJob(headquarters, "e");
+
+    for (int roundIndex = 0; roundIndex < 3; roundIndex++) {
+      assertThat(syncDevice(laptop).pullProblem()).contains("syncline recover");
+    }
+    assertThat(readJobIds(laptop)).contains("a");
+  }
+
+  private void deleteLog(SimulatedSite device) {
+    fleet.stopSite(device);
+    DatabaseFiles.deleteDatabase(device.getDirectory().resolve("log.db"));
+    fleet.startSite(device);
+  }
+
+  @Test
   void syncNamesLossOfRestoredDepotUntilItMergesSnapshotOfDevice() {
     SimulatedSite tablet = addDevice("tablet");
     Path image = directory.resolve("image");
     headquarters.writeImage(image);
     insertJob(headquarters, "a");
     syncDevice(laptop);
-    fleet.stopSite(laptop);
-    DatabaseFiles.deleteDatabase(laptop.getDirectory().resolve("log.db"));
-    fleet.startSite(laptop);
+    deleteLog(laptop);
     restoreImage(headquarters, image);
     insertJob(laptop, "b");
 

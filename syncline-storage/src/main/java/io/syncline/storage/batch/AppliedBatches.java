@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Records which batches were applied, to skip duplicates and to apply each chain in order. Batches
@@ -213,6 +214,23 @@ public final class AppliedBatches {
   /** Returns whether every batch in another replica's {@code encodedChain} is applied here. */
   public boolean containsChain(int siteId, byte[] encodedChain) {
     return AppliedChain.decode(encodedChain).isContainedIn(readChain(siteId), true);
+  }
+
+  /**
+   * Returns whether hashes prove that {@code other} has applied this file's batches of {@code
+   * siteId}. The latest batch of each branch implies its predecessors.
+   */
+  public boolean isChainProvenIn(AppliedBatches other, int siteId) {
+    AppliedChain otherChain = other.readChain(siteId);
+    List<ChainHead> entries = readChain(siteId).listEntries();
+    boolean isLinear =
+        IntStream.range(1, entries.size())
+            .allMatch(
+                index -> entries.get(index).sequence() == entries.get(index - 1).sequence() + 1);
+    return entries.stream().allMatch(otherChain::coversHead)
+        && entries.stream()
+            .skip(isLinear ? Math.max(0, entries.size() - 1) : 0)
+            .allMatch(entry -> otherChain.containsHash(entry.hash()));
   }
 
   public long getMaxClock(int siteId) {

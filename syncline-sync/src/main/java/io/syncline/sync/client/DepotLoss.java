@@ -2,6 +2,8 @@ package io.syncline.sync.client;
 
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.report.SyncProblem;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
@@ -17,7 +19,14 @@ final class DepotLoss {
   /** In a fleet of at most this many depots, a device deletes only ranges that all of them hold. */
   private static final int REPLICATION_FACTOR = 3;
 
+  private static final String LOSS_TEXT = "has lost edits that this site has";
+
   private DepotLoss() {}
+
+  /** Returns whether the last round of {@code database} ended with {@link #findProblem}'s text. */
+  static boolean isReported(Database database) {
+    return SyncProblem.readProblem(database).description().contains(LOSS_TEXT);
+  }
 
   /**
    * Returns the loss and its remedy. It is empty if the depot may only be lagging behind its peers.
@@ -46,7 +55,7 @@ final class DepotLoss {
     }
     return Optional.of(
         Text.format(
-            "%1$s has lost edits that this site has (%2$d log entries), probably in a restore; run 'syncline snapshot DIR FILE' here and 'syncline recover DIR FILE' on %1$s",
-            depot.name(), entryCount));
+            "%1$s %3$s (%2$d log entries), probably in a restore; run 'syncline snapshot DIR FILE' here and 'syncline recover DIR FILE' on %1$s",
+            depot.name(), entryCount, LOSS_TEXT));
   }
 }

@@ -258,7 +258,7 @@ final class ReplicaRebuild {
                 listener.onMerge(result, services.getApplier().getApplied());
               } else {
                 LOGGER.info(
-                    "cannot discard the entries of a revoked depot: {}",
+                    "cannot discard the entries that no log has: {}",
                     requireLocalFailure(failure).getMessage());
               }
               unloggedEntries.recordAttempt();

@@ -1,6 +1,7 @@
 package io.syncline.sync.client;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.batch.ChainHead;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.Replica;
@@ -29,9 +30,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The entries of revoked depots that a device has merged and cannot relay. Their edits can have
- * reached the fleet in another stream, which only a comparison with a snapshot shows. One instance
- * serves one round.
+ * The entries of revoked depots, or of a restored only depot, that a device has merged and cannot
+ * relay. Their edits can have reached the fleet in another stream, which only a comparison with a
+ * snapshot shows. One instance serves one round.
  */
 final class UnloggedEntries {
   private static final String CHECK_MILLIS = "unlogged_entry_check_millis";
@@ -46,6 +47,7 @@ final class UnloggedEntries {
 
   private List<Interval> gaps = List.of();
   private boolean isAttempted;
+  private boolean isLossReported;
 
   UnloggedEntries(NodeServices services) {
     this.services = services;
@@ -53,9 +55,19 @@ final class UnloggedEntries {
 
   /** Call before each handshake, after the log is aligned. */
   CompletableFuture<Void> readState() {
+    record StoredState(long checkMillis, boolean isLossReported) {}
     return services
         .getReplica()
-        .submit(replica -> new Metadata(replica.getDatabase()).getLong(CHECK_MILLIS))
+        .submit(
+            replica ->
+                new StoredState(
+                    new Metadata(replica.getDatabase()).getLong(CHECK_MILLIS),
+                    DepotLoss.isReported(replica.getDatabase())))
+        .thenApply(
+            state -> {
+              isLossReported = state.isLossReported();
+              return state.checkMillis();
+            })
         .thenAcceptBoth(
             services.getLog().submitRead(StreamLog::getLogStartOffsets),
             (checkMillis, offsets) ->
@@ -67,21 +79,25 @@ final class UnloggedEntries {
   }
 
   boolean isCheckDue(OutboundHandshake.Agreement agreement) {
+    // The round that reported the loss has pushed, so no download delays the site's own edits.
+    boolean isOnlyDepotRestored =
+        isLossReported && services.getControl().getView().getDepots().size() == 1;
     gaps =
         VectorCodec.decodeFetch(agreement.welcome().getRelay()).stream()
             .filter(
                 gap ->
                     gap.startOffset() < logStartOffsets.getOffset(gap.streamId())
-                        && services
-                            .getControl()
-                            .getView()
-                            .isRevoked(StreamIds.getDepotId(gap.streamId())))
+                        && (isOnlyDepotRestored || isDepotRevoked(gap)))
             .toList();
     return !isAttempted
         && !services.getSite().getIdentity().role().isDepot()
         && !agreement.welcome().getIsIsolated()
         && agreement.welcome().getPushRefusal().isEmpty()
         && !gaps.isEmpty();
+  }
+
+  private boolean isDepotRevoked(Interval gap) {
+    return services.getControl().getView().isRevoked(StreamIds.getDepotId(gap.streamId()));
   }
 
   /** The snapshot's vector then raises the heads again. */
@@ -99,7 +115,11 @@ final class UnloggedEntries {
       if (replica
           .getDatabase()
           .callInSnapshot(
-              () -> containsBatches(snapshot, replica) && containsWrites(snapshot, replica))) {
+              () ->
+                  containsBatches(snapshot, replica)
+                      && (gaps.stream().allMatch(this::isDepotRevoked)
+                          || containsChains(snapshot, replica))
+                      && containsWrites(snapshot, replica))) {
         return;
       }
     }
@@ -125,6 +145,22 @@ final class UnloggedEntries {
                     batch ->
                         applied.isApplied(batch)
                             || new HeldBatches(snapshot).contains(batch.hash()));
+  }
+
+  /** A restored depot forks its own chain, and the clocks of its lost writes can be collected. */
+  private static boolean containsChains(Database snapshot, Replica replica) {
+    AppliedBatches applied = new AppliedBatches(snapshot);
+    AppliedBatches local = new AppliedBatches(replica.getDatabase());
+    int ownSiteId = replica.getSiteId();
+    ChainHead lastDeletedHead =
+        replica.getSealedBatches().listBatches(0, 1).stream()
+            .map(batch -> batch.header().getPredecessorHead())
+            .findFirst()
+            .orElseGet(replica.getSealedBatches()::getChainHead);
+    return applied.isChainApplied(ownSiteId, lastDeletedHead)
+        && local.getMaxClocks().keySet().stream()
+            .filter(siteId -> siteId != ownSiteId || local.findForkClock(ownSiteId) != 0)
+            .allMatch(siteId -> local.isChainProvenIn(applied, siteId));
   }
 
   /** The greatest clock of a restored site does not cover its other branch. */
