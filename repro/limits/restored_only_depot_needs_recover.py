@@ -13,6 +13,7 @@ def sync_with_restored_depot(fleet: Fleet, is_control: bool, author: str = "hq")
     create_backup(fleet, "hq")
     fleet.execute_sql(author, "UPDATE job SET note = 'done' WHERE id = 1")
     sync_until_note(fleet, "a", "done")
+    fleet.sync_device("a")  # Its vector now covers its own entries too.
     restore_backup(fleet, "hq")
     if not is_control:
         (fleet.root / "a/log.db").unlink()  # The trigger: no log has the edit, as after 64 MiB of traffic.
