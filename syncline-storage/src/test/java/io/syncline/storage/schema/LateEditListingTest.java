@@ -102,7 +102,8 @@ class LateEditListingTest {
         "CREATE TEMP TABLE prices AS SELECT price FROM customer; DELETE FROM customer WHERE 150 IN prices",
         "ALTER TABLE customer RENAME price TO end; DELETE FROM customer WHERE end > 120; ALTER TABLE customer RENAME end TO price",
         "ALTER TABLE customer RENAME price TO match; DELETE FROM customer WHERE 150 LIKE match; ALTER TABLE customer RENAME match TO price",
-        "DELETE FROM customer WHERE customer.'price' > 120"
+        "DELETE FROM customer WHERE customer.'price' > 120",
+        "CREATE TABLE ranking(number INTEGER PRIMARY KEY, id); INSERT INTO ranking SELECT NULL, id FROM customer ORDER BY price"
       })
   void listsWriteOfIndirectlyReadColumn(String sql) {
     fleet.editRows(fleet.laptop, "UPDATE customer SET price = 150 WHERE id = 2");

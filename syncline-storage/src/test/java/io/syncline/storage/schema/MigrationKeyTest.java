@@ -124,6 +124,7 @@ class MigrationKeyTest {
   @ValueSource(
       strings = {
         "DELETE FROM state;",
+        "DELETE FROM state; INSERT INTO state VALUES (0, 'none');",
         "DROP TABLE state; CREATE TABLE state(id INTEGER PRIMARY KEY, name TEXT);"
       })
   void refilledTableReusesDeletedKeys(String clearSql) {
@@ -133,7 +134,7 @@ class MigrationKeyTest {
     fleet.migrate(
         clearSql
             + "INSERT INTO state(name) VALUES ('a'); CREATE INDEX state_name ON state(name); INSERT INTO state(name) VALUES ('b'), ('c')");
-    assertRows("SELECT id || name FROM state ORDER BY id", "'1a'", "'2b'", "'3c'");
+    assertRows("SELECT id || name FROM state WHERE id ORDER BY id", "'1a'", "'2b'", "'3c'");
   }
 
   private void assertRows(String query, String... expectedRows) {

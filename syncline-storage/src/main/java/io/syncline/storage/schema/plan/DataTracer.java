@@ -12,6 +12,7 @@ import io.syncline.core.sql.Token;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.sql.UpdateStatement;
 import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
 import io.syncline.storage.schema.plan.TableLineage.ColumnState;
 import java.util.LinkedHashMap;
@@ -188,6 +189,13 @@ final class DataTracer {
     return true;
   }
 
+  private boolean canContinueOrigin(TableLineage copy) {
+    return !copy.getInfo().key().isEmpty()
+        && copy.getInfo().key().stream().allMatch(column -> copy.holdsOriginKey(column.name()))
+        && SchemaObject.readTemporaryObjects(draft.getDatabase()).stream()
+            .noneMatch(object -> isSameName(object.name(), copy.getName()));
+  }
+
   private void traceSelection(CopyStatement copy, TableLineage source, TableLineage target) {
     if (source.canReuseKeys()) {
       target.markKeyReuse();
@@ -203,7 +211,7 @@ final class DataTracer {
             .anyMatch(
                 token ->
                     token.matchesAny(
-                        "GROUP", "CONFLICT", "UNION", "EXCEPT", "INTERSECT", "LIMIT"))) {
+                        "GROUP", "CONFLICT", "UNION", "EXCEPT", "INTERSECT", "LIMIT", "INDEXED"))) {
       footprint.addAllColumns(source);
     }
     Set<String> selectionNames = Expressions.findColumnNames(copy.selection());
@@ -214,7 +222,7 @@ final class DataTracer {
     boolean hasResidualColumn =
         target.getInfo().getStoredColumns().stream()
             .anyMatch(column -> target.getState(column.name()).isResidual());
-    if (copy.isOrdered() && (hasResidualColumn || target.getInfo().key().isEmpty())) {
+    if (copy.isOrdered() && (hasResidualColumn || !canContinueOrigin(target))) {
       footprint.addAllColumns(source); // The order decides the assigned keys and rowids.
     }
     if (!copy.selection().isEmpty() || target.hasResidualRows() || hasResidualColumn) {

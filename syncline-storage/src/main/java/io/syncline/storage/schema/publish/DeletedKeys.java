@@ -3,7 +3,9 @@ package io.syncline.storage.schema.publish;
 import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.storage.capture.KeyLayout;
@@ -72,12 +74,14 @@ final class DeletedKeys {
     Set<String> aliases = getAliases(tableName);
     if (aliases.stream()
         .flatMap(alias -> replica.getCatalog().findLiveTable(alias).stream())
-        .anyMatch(
-            table ->
-                database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.getName()) + " LIMIT 1")
-                    != 0)) {
-      aliases.forEach(alias -> maxKeysByTable.put(alias, 0L));
+        .anyMatch(this::hasRows)) {
+      releaseKeys(tableName);
     }
+  }
+
+  /** Lets the script assign the deleted keys of {@code tableName} again. */
+  void releaseKeys(String tableName) {
+    getAliases(tableName).forEach(alias -> maxKeysByTable.put(alias, 0L));
   }
 
   private void addRename(String oldName, String newName) {
@@ -90,7 +94,14 @@ final class DeletedKeys {
     return aliasesByName.getOrDefault(foldCase(name), Set.of(foldCase(name)));
   }
 
+  private boolean hasRows(Table table) {
+    return database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.getName()) + " LIMIT 1")
+        != 0;
+  }
+
+  /** Returns 0 for a table that an earlier migration has emptied. */
   private long scanTombstones(Table table) {
+    boolean[] isDeletedByMigration = new boolean[1];
     long maxRowid =
         database.queryLong("SELECT max(rowid) FROM " + quoteIdentifier(table.getName()));
     LongAccumulator maxKey = new LongAccumulator(Math::max, 0);
@@ -99,6 +110,9 @@ final class DeletedKeys {
             table,
             RowKey.of(table, List.of(Value.ofInteger(maxRowid))),
             clock -> {
+              Timestamp deleteTime = clock.deleteTime();
+              isDeletedByMigration[0] |=
+                  deleteTime != null && deleteTime.siteId() == Migration.RESIDUAL_SITE_ID;
               if (clock.key().getValues().get(0) instanceof Value.IntegerValue key
                   && key.value()
                       < KeyLayout.MIN_LARGE_KEY / 2) { // Deleting larger keys frees them.
@@ -106,6 +120,6 @@ final class DeletedKeys {
               }
               return true;
             });
-    return maxKey.get();
+    return isDeletedByMigration[0] && !hasRows(table) ? 0 : maxKey.get();
   }
 }

@@ -1,5 +1,7 @@
 package io.syncline.storage.schema.publish;
 
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import io.syncline.storage.capture.KeyLayout;
@@ -52,6 +54,15 @@ final class KeyRunAllocator {
       lastKeysByTable.clear();
       triggers.dropTriggers();
     } else if (entry.getKind() == StatementKind.DATA_CHANGE) {
+      SqlStatement statement = entry.parsed();
+      if (statement.getTokens().get(0).matches("DELETE")
+          && !entry.isOutline()
+          && !statement.containsSequence("WHERE")) {
+        String clearedName = statement.findWrittenTables().get(0);
+        deletedKeys.releaseKeys(clearedName);
+        lastKeysByTable.replaceAll((name, key) -> SqlText.isSameName(name, clearedName) ? 0L : key);
+      }
+
       tablesByTargetNames
           .computeIfAbsent(entry.parsed().findWrittenTables(), this::findRowidTables)
           .forEach(this::prepareTable);
@@ -92,7 +103,10 @@ final class KeyRunAllocator {
     @Override
     protected void xFunc() throws SQLException {
       String tableName = value_text(0);
-      if (value_long(1) == 0) {
+      if (value_long(1) == 0
+          && database.queryLong(
+                  "SELECT 1 FROM main." + SqlText.quoteIdentifier(tableName) + " LIMIT 1")
+              == 0) {
         deletedKeys.recordFirstKey(tableName);
         lastKeysByTable.put(tableName, deletedKeys.findMaxKey(tableName));
       }
