@@ -54,6 +54,9 @@ final class SnapshotCrossCheck {
   /** The rows that a depot should check against its log. */
   private final Map<RowReference, List<Dispute>> disputesByRow = new TreeMap<>();
 
+  /** This site's states of the rows that the snapshot lacks without a tombstone. */
+  private final Map<RowReference, RowState> missingRows = new TreeMap<>();
+
   /**
    * This site's value of a cell, and the snapshot's.
    *
@@ -148,14 +151,34 @@ final class SnapshotCrossCheck {
         if (disputesByRow.size() < MAX_ROW_COUNT) {
           Table table = catalog.getTable(row.tableId());
           RowState state = states.readState(table, row.key());
-          RowState other =
-              snapshotStates.readState(snapshotCatalog.getTable(row.tableId()), row.key());
-          if (state.isVisible() && other.isVisible()) {
+          Table snapshotTable = snapshotCatalog.getTable(row.tableId());
+          RowState other = snapshotStates.readState(snapshotTable, row.key());
+          if (isRebuild
+              && isInsertCommon(state, other, states.findUnsealedEdits(row), history)
+              && states.containsRow(table, row.key())
+              && !snapshotStates.containsRow(snapshotTable, row.key())
+              && (other.isVisible() || other.deleteTime() == null)) {
+            missingRows.put(row, state);
+            disputesByRow.put(row, List.of());
+          } else if (state.isVisible() && other.isVisible()) {
             compareCells(row, state, other, states.findUnsealedEdits(row), history);
           }
         }
       }
     }
+  }
+
+  /** Returns whether {@code state} is visible by an insert that the snapshot has merged too. */
+  private boolean isInsertCommon(
+      RowState state, RowState other, @Nullable RowState edits, CommonHistory history) {
+    Timestamp time = state.insertTime();
+    return time != null
+        && state.isVisible()
+        && (edits == null || (edits.insertTime() == null && edits.deleteTime() == null))
+        && (time.equals(other.insertTime())
+            || (hasCommonHistory
+                && !isBound(time)
+                && (time.clock() == 0 || history.findDelivery(time) == Delivery.COMMON)));
   }
 
   private void compareCells(
@@ -236,6 +259,10 @@ final class SnapshotCrossCheck {
   }
 
   private void holdValues(RowReference row) {
+    RowState missingRow = missingRows.get(row);
+    if (missingRow != null) {
+      new HeldValues(database).holdRow(catalog.getTable(row.tableId()), missingRow);
+    }
     for (Dispute dispute : Objects.requireNonNull(disputesByRow.get(row))) {
       new HeldValues(database)
           .holdValue(row, dispute.value, dispute.replacement, HeldValues.SNAPSHOT_NAME);

@@ -3,11 +3,16 @@ package io.syncline.sim.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.schema.Catalog;
 import io.syncline.sim.simulation.fleet.BitFlips;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.integrity.HeldValues;
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.integrity.RowRepair;
+import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.client.DeviceNode;
@@ -161,6 +166,70 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     settleFleet();
 
     assertThat(readJobs(laptop)).contains("a=value-0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      value = {
+        "UPDATE job SET state = upper(state) # a=VALUE-0",
+        "UPDATE job SET state = id || state; UPDATE job SET state = upper(state) # a=AVALUE-0"
+      })
+  void keepingSiteTransformsHeldValue(String migrationSql, String expectedJob) {
+    rebuildFromDamagedSnapshot("UPDATE job SET state = 'damaged' WHERE id = 'a'");
+    migrateLaptop(migrationSql);
+    applyToHeldRows(RowRepair.Action.REVIEW_HELD);
+    assertThat(listLastingWarnings(laptop)).singleElement().asString().contains("--keep site");
+
+    applyToHeldRows(RowRepair.Action.REPLICATE_HELD);
+
+    assertThat(readJobs(laptop)).contains(expectedJob);
+    assertThat(listLastingWarnings(laptop)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE job SET state = 'edited'",
+        "REPLACE INTO job VALUES ('a', 'edited')",
+        "DELETE FROM job"
+      })
+  void editReleasesTransformedHeldValue(String editSql) {
+    rebuildFromDamagedSnapshot("UPDATE job SET state = 'damaged' WHERE id = 'a'");
+    migrateLaptop("UPDATE job SET state = upper(state)");
+    commitSql(laptop, editSql);
+    laptop.getReplica().sealEdits();
+
+    applyToHeldRows(RowRepair.Action.REVIEW_HELD);
+
+    assertThat(listLastingWarnings(laptop)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLICATE_HELD", "RELEASE_HELD"})
+  void rebuildHoldsRowThatSnapshotLacks(RowRepair.Action decision) {
+    rebuildFromDamagedSnapshot("DELETE FROM job WHERE id = 'a'");
+    checkListedValue(laptop, "value-0", false);
+
+    applyToHeldRows(decision);
+
+    assertThat(readJobs(laptop).contains("a=value-0"))
+        .isEqualTo(decision == RowRepair.Action.REPLICATE_HELD);
+    assertThat(listLastingWarnings(laptop)).isEmpty();
+  }
+
+  @Test
+  void rebuildHoldsNoDeletedOrUnsentRow() {
+    commitSql(headquarters, "DELETE FROM job WHERE id = 'a'");
+    commitSql(laptop, "INSERT INTO job VALUES ('c', 'sealed')");
+    laptop.getReplica().sealEdits();
+    commitSql(laptop, "INSERT INTO job VALUES ('d', 'unsealed')");
+
+    rebuildFromDamagedSnapshot("SELECT 1");
+
+    assertThat(readJobs(laptop)).containsExactly("b=other", "c=sealed", "d=unsealed");
+    assertThat(readDifferences(laptop)).isEmpty();
   }
 
   @Test
@@ -625,6 +694,38 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
   private ComparisonResult syncAndCompare(SimulatedSite device) {
     syncDevice(device);
     return fleet.awaitResult(device.callDevice(DeviceNode::awaitComparison));
+  }
+
+  private void rebuildFromDamagedSnapshot(String damageSql) {
+    Path file = directory.resolve("snapshot.db");
+    headquarters.getReplica().writeSnapshot(file);
+    try (Database snapshot = Database.createWithRollbackJournal(file)) {
+      snapshot.executeScript(damageSql + "; DELETE FROM _syncline_outbox");
+    }
+    laptop.getReplica().rebuildFromSnapshot(file, () -> {});
+  }
+
+  /** Applies a migration without a sync, whose comparison would repair the rows from the log. */
+  private void migrateLaptop(String sql) {
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> sql));
+    fleet.getScheduler().runFor(10_000);
+    laptop
+        .getReplica()
+        .getSchema()
+        .addMigration(headquarters.getReplica().getSchema().findMigration(2).orElseThrow());
+    laptop.getReplica().applyPendingMigrations();
+  }
+
+  /** Bypasses the comparison, which would repair the rows from the log. */
+  private void applyToHeldRows(RowRepair.Action action) {
+    Database database = laptop.getReplica().getDatabase();
+    Catalog catalog = laptop.getReplica().getSchema().getCatalog();
+    for (RowReference row : new HeldValues(database).listRows(catalog)) {
+      RowVersion version =
+          database.callInSnapshot(
+              () -> RowVersion.readVersion(database, catalog.getTable(row.tableId()), row.key()));
+      laptop.getReplica().applyRepairs(List.of(new RowRepair(action, version, null, "")));
+    }
   }
 
   private static void checkListedValue(SimulatedSite site, String value, boolean isRepaired) {

@@ -5,17 +5,24 @@ import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Values that another value with the same timestamp has replaced, without proof that they were
- * wrong. Each is listed while its replacement is shown, until the user decides: as repaired if a
- * log has the replacement, and as unresolved if only a snapshot has. Methods that write need the
- * caller's transaction.
+ * wrong, and those of a row that a snapshot lacks without a tombstone. Each is listed while its
+ * replacement is shown, until the user decides: as repaired if a log has the replacement, and as
+ * unresolved if only a snapshot has. Methods that write need the caller's transaction.
  */
 public final class HeldValues {
   /** The source of a replacement that no log confirms. */
@@ -25,6 +32,9 @@ public final class HeldValues {
   private static final String RECORDS_SQL = "FROM _syncline_difference WHERE repaired_millis = -2";
 
   private static final String ROW_RECORDS_SQL = RECORDS_SQL + " AND table_id = ? AND row_key = ?";
+
+  /** The {@code replacementHash} of a value whose row is missing. */
+  private static final long MISSING_ROW_HASH = 0;
 
   private final Database database;
 
@@ -42,15 +52,39 @@ public final class HeldValues {
     /** Returns whether {@code row} has the value with {@code hash}, and no later write of it. */
     boolean isShown(RowVersion row, long hash) {
       List<Value> values = row.values();
-      Cell cell = row.clock() == null ? null : row.clock().findCell(columnId);
       return values != null
           && findColumnIndex(row) >= 0
-          && (cell == null || cell.timestamp().clock() <= clock)
+          && !hasLaterWrite(row)
           && hashValue(values.get(findColumnIndex(row))) == hash;
     }
 
+    boolean hasLaterWrite(RowVersion row) {
+      Cell cell = row.clock() == null ? null : row.clock().findCell(columnId);
+      return cell != null && cell.timestamp().clock() > clock;
+    }
+
+    /** Returns whether {@code row} shows the replacement, or a value derived from it. */
     boolean isReplaced(RowVersion row) {
-      return isShown(row, replacementHash);
+      if (replacementHash == MISSING_ROW_HASH) {
+        return isMissingRow(row);
+      }
+      return row.table().getColumn(columnId).isDropped()
+          ? row.values() != null
+              && !hasLaterWrite(row)
+              && !HeldValueDeriver.listDependentColumns(row, columnId).isEmpty()
+          : isShown(row, replacementHash);
+    }
+
+    /** Returns whether a snapshot load can still replace this value of {@code row}. */
+    boolean isReplaceable(RowVersion row) {
+      return replacementHash == MISSING_ROW_HASH
+          ? row.values() != null && !hasLaterInsert(row)
+          : isShown(row, valueHash);
+    }
+
+    boolean hasLaterInsert(RowVersion row) {
+      Timestamp insertTime = row.clock() == null ? null : row.clock().insertTime();
+      return insertTime != null && insertTime.clock() > clock;
     }
   }
 
@@ -63,11 +97,44 @@ public final class HeldValues {
    * lists it.
    */
   public void holdValue(RowReference row, Value value, Cell replacement, String otherSiteName) {
+    insertEntry(
+        row, replacement.withValue(value), hashValue(replacement.requireValue()), otherSiteName);
+  }
+
+  /** Holds the values of {@code state}, before a snapshot that lacks its row removes them. */
+  public void holdRow(Table table, RowState state) {
+    RowReference row = new RowReference(table.getId(), state.key());
+    // The entry of a key column represents a row that has no other columns.
+    Cell keyCell =
+        new Cell(
+            table.getKeyColumns().get(0).id(),
+            Objects.requireNonNull(state.insertTime()),
+            state.key().getValues().get(0));
+    insertEntry(row, keyCell, MISSING_ROW_HASH, SNAPSHOT_NAME);
+    for (Cell cell : state.cells()) {
+      insertEntry(
+          row,
+          new Cell(cell.columnId(), keyCell.timestamp(), cell.value()),
+          MISSING_ROW_HASH,
+          SNAPSHOT_NAME);
+    }
+  }
+
+  /** Returns whether {@code row} is absent without a tombstone. */
+  private static boolean isMissingRow(RowVersion row) {
+    RowState clock = row.clock();
+    return row.values() == null
+        && (clock == null || clock.isVisible() || clock.deleteTime() == null);
+  }
+
+  private void insertEntry(
+      RowReference row, Cell cell, long replacementHash, String otherSiteName) {
+    Value value = cell.requireValue();
     ByteWriter entry = new ByteWriter();
-    entry.writeVarint(replacement.columnId());
-    entry.writeVarint(replacement.timestamp().clock());
+    entry.writeVarint(cell.columnId());
+    entry.writeVarint(cell.timestamp().clock());
     entry.writeFixed(hashValue(value), Long.BYTES);
-    entry.writeFixed(hashValue(replacement.requireValue()), Long.BYTES);
+    entry.writeFixed(replacementHash, Long.BYTES);
     ByteWriter encodedValue = new ByteWriter();
     ValueCodec.writeValue(value, encodedValue);
     database.execute(
@@ -110,21 +177,39 @@ public final class HeldValues {
         .toList();
   }
 
-  /** Returns {@code row} with each held value in place of its replacement. */
+  /**
+   * Returns {@code row} with each held value in place of its replacement, or unchanged if a
+   * transform of one cannot be evaluated.
+   */
   public RowVersion restoreValues(RowVersion row) {
-    if (row.values() == null) {
-      return row;
-    }
-    List<Value> values = new ArrayList<>(row.values());
+    Map<Integer, Value> heldValues = new HashMap<>();
     for (Entry entry : listEntries(row.getReference())) {
       if (entry.isReplaced(row)) {
         database.forEachRow(
             "SELECT site_row FROM _syncline_difference WHERE rowid = ?",
             held ->
-                values.set(
-                    entry.findColumnIndex(row),
-                    ValueCodec.readValue(new ByteReader(held.getBytes(0)))),
+                heldValues.put(
+                    entry.columnId, ValueCodec.readValue(new ByteReader(held.getBytes(0)))),
             entry.rowid);
+      }
+    }
+    if (heldValues.isEmpty()) {
+      return row;
+    }
+    List<Column> columns = row.table().getCellColumns();
+    List<Value> values =
+        new ArrayList<>(
+            row.values() != null
+                ? row.values()
+                : columns.stream().map(Column::getFallbackValue).toList());
+    Map<Integer, Value> derivedValues = HeldValueDeriver.deriveValues(row, heldValues);
+    for (int columnId : heldValues.keySet()) {
+      for (Column column : HeldValueDeriver.listDependentColumns(row, columnId)) {
+        Value value = derivedValues.get(column.id());
+        if (value == null) {
+          return row;
+        }
+        values.set(columns.indexOf(column), value);
       }
     }
     return new RowVersion(row.table(), row.key(), row.clock(), values);
@@ -148,18 +233,40 @@ public final class HeldValues {
     for (Entry entry : listEntries(row.getReference())) {
       if (entry.isReplaced(row)) {
         replacedEntries.add(entry);
-      } else if (!isLoadPossible || !entry.isShown(row, entry.valueHash)) {
+      } else if (!isLoadPossible || !entry.isReplaceable(row)) {
         database.execute("DELETE FROM _syncline_difference WHERE rowid = ?", entry.rowid);
       }
     }
     Differences differences = new Differences(database);
+    RowVersion restored = restoreValues(row);
+    if (!replacedEntries.isEmpty()
+        && restored.hasSameContents(row)
+        && differences.isListedAsHeld(row.getReference())) {
+      return; // The existing listing has the values from before the transform.
+    }
     differences.resolveHeldRow(row.getReference(), nowMillis);
     if (!replacedEntries.isEmpty()) {
       differences.addHeldRow(
-          new RowRepair(
-              RowRepair.Action.LIST, restoreValues(row), row, replacedEntries.get(0).otherSiteName),
+          new RowRepair(RowRepair.Action.LIST, restored, row, replacedEntries.get(0).otherSiteName),
           !isUnresolved(row.getReference()),
           nowMillis);
+    }
+  }
+
+  /** Releases each value of a hidden column if {@code repaired} changes a value derived from it. */
+  public void releaseTransformedValues(RowVersion row, RowVersion repaired) {
+    List<Value> oldValues = row.values();
+    List<Value> newValues = repaired.values();
+    if (oldValues == null || newValues == null) {
+      return;
+    }
+    for (Entry entry : listEntries(row.getReference())) {
+      if (row.table().getColumn(entry.columnId).isDropped()
+          && HeldValueDeriver.listDependentColumns(row, entry.columnId).stream()
+              .map(row.table().getCellColumns()::indexOf)
+              .anyMatch(index -> !oldValues.get(index).equals(newValues.get(index)))) {
+        database.execute("DELETE FROM _syncline_difference WHERE rowid = ?", entry.rowid);
+      }
     }
   }
 

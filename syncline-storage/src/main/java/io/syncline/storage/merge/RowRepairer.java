@@ -181,8 +181,10 @@ public final class RowRepairer {
 
   private void storeVersion(RowVersion compared, RowVersion replacement, MergeResult result) {
     replaceRow(compared, replacement);
-    new HeldValues(database)
-        .updateListing(replacement, /* isLoadPossible= */ false, stores.clock.getEpochMillis());
+    HeldValues heldValues = new HeldValues(database);
+    heldValues.releaseTransformedValues(compared, replacement);
+    heldValues.updateListing(
+        replacement, /* isLoadPossible= */ false, stores.clock.getEpochMillis());
     result.addChangedKeys(compared.table(), Stream.of(compared.key()));
     result.addAppliedEdits(1);
   }
