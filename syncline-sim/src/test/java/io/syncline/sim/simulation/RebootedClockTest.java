@@ -163,6 +163,61 @@ class RebootedClockTest extends SimulatedFleetTestBase {
     assertLaterEditWinsAfterTabletReboots();
   }
 
+  @ParameterizedTest
+  @CsvSource({"restart, 120", "reboot, 120", "reboot, 110"})
+  void secondDeviceDisputesRefusalOfEarlierProcess(String fault, int secondErrorMinutes) {
+    fleet.skipTime(Duration.ofHours(12));
+    rebootSite(tablet, Duration.ZERO);
+    rebootSite(laptop, Duration.ZERO);
+    rebootSite(headquarters, TWO_HOURS.negated());
+    commitSql(laptop, "UPDATE job SET state = 'early'");
+    commitSql(tablet, "UPDATE job SET state = 'late'");
+    assertThatThrownBy(() -> syncDevice(tablet)).isInstanceOf(ClockSkewException.class);
+    fleet.getScheduler().runFor(10_000);
+    fleet.stopSite(headquarters);
+    fleet.skipTime(TWO_HOURS);
+    if (fault.equals("restart")) {
+      fleet.startSite(headquarters);
+    } else {
+      fleet.skipTime(TWO_HOURS);
+      rebootSite(headquarters, Duration.ofMinutes(-secondErrorMinutes));
+    }
+    assertThatThrownBy(() -> syncDevice(laptop)).isInstanceOf(ClockSkewException.class);
+    fleet.getScheduler().runFor(10_000);
+    rebootHeadquartersAfterOutage();
+
+    assertLaterEditWinsAfterTabletReboots();
+    assertThat(queryStrings(tablet, "SELECT 1 FROM syncline_restamping")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"same device", "other offset", "agreement"})
+  void unrelatedSecondRefusalDisputesNothing(String reason) {
+    SimulatedSite phone = addDevice("phone");
+    settleFleet();
+    rebootSite(headquarters, Duration.ZERO);
+    SimulatedSite firstDevice = reason.equals("same device") ? tablet : phone;
+    rebootSite(firstDevice, Duration.ofHours(reason.equals("other offset") ? 3 : 2));
+    assertThatThrownBy(() -> syncDevice(firstDevice)).isInstanceOf(ClockSkewException.class);
+    setClockOffset(phone, Duration.ZERO);
+    if (reason.equals("agreement")) {
+      syncDevice(phone);
+    }
+    fleet.getScheduler().runFor(10_000);
+    rebootSite(headquarters, Duration.ZERO);
+    refuseFastTablet(headquarters);
+    fleet.getScheduler().runFor(10_000);
+    rebootHeadquartersAfterOutage();
+
+    assertLaterEditWinsAfterTabletReboots();
+  }
+
+  private void rebootHeadquartersAfterOutage() {
+    fleet.stopSite(headquarters);
+    fleet.skipTime(Duration.ofHours(12));
+    rebootSite(headquarters, Duration.ZERO);
+  }
+
   private void refuseFastTablet(SimulatedSite depot) {
     rebootSite(tablet, TWO_HOURS);
     commitSql(tablet, "UPDATE job SET state = 'early'");

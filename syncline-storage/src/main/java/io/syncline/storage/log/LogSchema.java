@@ -40,16 +40,18 @@ final class LogSchema {
       CREATE TABLE IF NOT EXISTS refused_clock(
         id INTEGER PRIMARY KEY, wall_millis INTEGER NOT NULL, origin_id INTEGER NOT NULL,
         uptime_millis INTEGER NOT NULL);
+      CREATE TABLE IF NOT EXISTS refused_device(
+        site_id INTEGER PRIMARY KEY, wall_millis INTEGER NOT NULL, offset_millis INTEGER NOT NULL);
       """;
 
   private LogSchema() {}
 
   static void prepareTables(Database database) {
     long formatVersion = database.queryLong("PRAGMA user_version");
-    // Release 0.2.0 wrote this version without refused_clock.
+    // Release 0.2.0 wrote this version without refused_clock and refused_device.
     if (formatVersion < FORMAT_VERSION
         || (formatVersion == FORMAT_VERSION
-            && database.queryLong("SELECT 1 FROM sqlite_schema WHERE name = 'refused_clock'")
+            && database.queryLong("SELECT 1 FROM sqlite_schema WHERE name = 'refused_device'")
                 == 0)) {
       database.runInTransaction(
           () -> database.executeScript(TABLES + "PRAGMA user_version = " + FORMAT_VERSION));

@@ -6,6 +6,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.time.Uptime;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -282,6 +283,24 @@ public final class StreamLog implements AutoCloseable {
         sample.wallMillis(),
         sample.uptime().originId(),
         sample.uptime().millis());
+  }
+
+  public List<RefusedDevice> listRefusedDevices() {
+    return database.queryList(
+        "SELECT site_id, wall_millis, offset_millis FROM refused_device",
+        row -> new RefusedDevice(row.getInt(0), row.getLong(1), row.getLong(2)));
+  }
+
+  public void recordRefusedDevice(RefusedDevice device) {
+    database.execute(
+        "REPLACE INTO refused_device VALUES(?, ?, ?)",
+        device.siteId(),
+        device.wallMillis(),
+        device.offsetMillis());
+  }
+
+  public void clearRefusedDevices() {
+    database.execute("DELETE FROM refused_device");
   }
 
   public void recordClockAgreement(long epochMillis) {

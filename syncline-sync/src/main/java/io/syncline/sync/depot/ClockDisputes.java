@@ -2,9 +2,15 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.log.RefusedDevice;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,33 +36,64 @@ final class ClockDisputes {
   /** The wall time of the last refused device's clock, with this depot's uptime. */
   private @Nullable ClockSample refusedSample;
 
+  /** Each device's last refusal since another site last agreed with this depot's clock. */
+  private final Map<Integer, RefusedDevice> refusalsBySiteId = new TreeMap<>();
+
+  /** What earlier processes have stored. */
+  record StoredState(@Nullable ClockSample refusedSample, List<RefusedDevice> refusedDevices) {
+    static StoredState readState(StreamLog log) {
+      return new StoredState(log.findRefusedClock().orElse(null), log.listRefusedDevices());
+    }
+  }
+
   ClockDisputes(
-      NodeServices services,
-      ClockMonitor clockMonitor,
-      Gossip gossip,
-      @Nullable ClockSample previousSample) {
+      NodeServices services, ClockMonitor clockMonitor, Gossip gossip, StoredState stored) {
     this.services = services;
     this.clockMonitor = clockMonitor;
     this.gossip = gossip;
-    this.previousSample = previousSample;
+    stored.refusedDevices().forEach(device -> refusalsBySiteId.put(device.siteId(), device));
+    previousSample = stored.refusedSample();
     refusedSample = previousSample;
   }
 
   /** {@code offsetMillis} is the device's time minus the depot's. */
-  void recordRefusal(long offsetMillis) {
+  void recordRefusal(int siteId, long offsetMillis, ClockContinuity continuity) {
     ClockSample now = ClockSample.read(services.getClock());
     storeSample(new ClockSample(now.wallMillis() + offsetMillis, now.uptime()));
-    publishDisputes();
+    boolean hasSecondDevice = false;
+    if (continuity != ClockContinuity.STEPPED) {
+      RefusedDevice device = new RefusedDevice(siteId, now.wallMillis(), offsetMillis);
+      hasSecondDevice =
+          refusalsBySiteId.values().stream().anyMatch(earlier -> confirmsOffset(earlier, device));
+      refusalsBySiteId.put(siteId, device);
+      Depot.runInBackground(services.getLog().submitUpdate(log -> log.recordRefusedDevice(device)));
+    }
+    publishDisputes(hasSecondDevice && !clockMonitor.isVerifiedByNeighbor());
+  }
+
+  /** Call it when another site agrees with this depot's clock. */
+  void clearRefusedDevices() {
+    if (!refusalsBySiteId.isEmpty()) {
+      refusalsBySiteId.clear();
+      Depot.runInBackground(services.getLog().submitUpdate(StreamLog::clearRefusedDevices));
+    }
   }
 
   /** Call it after each update of the {@link ClockMonitor}. */
   void publishDisputes() {
+    publishDisputes(/* hasSecondDevice= */ false);
+  }
+
+  private void publishDisputes(boolean hasSecondDevice) {
+    if (clockMonitor.isVerifiedByNeighbor()) {
+      clearRefusedDevices();
+    }
     ClockSample sample = refusedSample;
     if (sample == null) {
       return;
     }
     ClockSample now = ClockSample.read(services.getClock());
-    boolean isDisputed = clockMonitor.isDisputed();
+    boolean isDisputed = hasSecondDevice || clockMonitor.isDisputed();
     if (previousSample != null && (isDisputed || hasRestartedAt(previousSample, now))) {
       publishDispute(previousSample);
     }
@@ -68,6 +105,20 @@ final class ClockDisputes {
         && elapsedMillis >= STORE_INTERVAL_MILLIS) {
       storeSample(new ClockSample(sample.wallMillis() + elapsedMillis, now.uptime()));
     }
+  }
+
+  /**
+   * Returns whether two devices can have one time. Slewing can have reduced this depot's error
+   * between their refusals.
+   */
+  private static boolean confirmsOffset(RefusedDevice earlier, RefusedDevice later) {
+    long decreaseMillis = earlier.offsetMillis() - later.offsetMillis();
+    return earlier.siteId() != later.siteId()
+        && (Math.abs(decreaseMillis) <= Clock.MAX_SKEW_MILLIS
+            || (decreaseMillis > 0
+                && ClockSample.canSlew(
+                    decreaseMillis - Clock.MAX_SKEW_MILLIS,
+                    later.wallMillis() - earlier.wallMillis())));
   }
 
   /** Returns whether this depot's clock has had the time of {@code refused} since a restart. */

@@ -214,6 +214,10 @@ final class ClockMonitor {
     return isVerified && !stepsSinceReset.hasStepped();
   }
 
+  boolean isVerifiedByNeighbor() {
+    return hasAgreeingNeighbor && isVerified();
+  }
+
   /** Returns whether the clock is checked, and another site agrees with it. */
   boolean isConfirmed() {
     return !continuitiesBySite.isEmpty() && isChecked();
@@ -235,7 +239,7 @@ final class ClockMonitor {
    * verifies it. Its own uptime and {@link #agreementMillis} can contradict it too.
    */
   boolean isDisputed() {
-    return !(hasAgreeingNeighbor && isVerified())
+    return !isVerifiedByNeighbor()
         && (getOwnWeight() == 0
             || !findLargestGroup(disagreements.values()).isEmpty()
             || sumOpposingWeights() >= SUFFICIENT_WEIGHT);

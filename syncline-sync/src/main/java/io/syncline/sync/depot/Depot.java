@@ -1,7 +1,6 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.clock.ClockSample;
 import io.syncline.core.util.Release;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
@@ -79,12 +78,12 @@ final class Depot implements Gossip.Host, LogService.Listener {
   Depot(
       NodeServices services,
       ClockMonitor.StoredState clockState,
-      @Nullable ClockSample refusedSample) {
+      ClockDisputes.StoredState refusalState) {
     this.services = services;
     Site site = services.getSite();
     clockMonitor = new ClockMonitor(services.getClock(), clockState);
     gossip = new Gossip(services, clockMonitor, this);
-    clockDisputes = new ClockDisputes(services, clockMonitor, gossip, refusedSample);
+    clockDisputes = new ClockDisputes(services, clockMonitor, gossip, refusalState);
     clockRefusals = new ClockRefusals(clockMonitor, gossip, services.getSiteId());
     ingestor = new BatchIngestor(services, clockMonitor.getAgreedClock(), gossip);
     localWriter = new LocalWriter(services, ingestor);

@@ -3,7 +3,6 @@ package io.syncline.sync.depot;
 import io.syncline.core.SynclineException;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.util.Text;
-import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.integrity.NodeSupervisor;
 import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
@@ -169,8 +168,8 @@ public final class DepotNode implements AutoCloseable {
               clockState ->
                   services
                       .getLog()
-                      .submitRead(StreamLog::findRefusedClock)
-                      .thenApply(refused -> new Depot(services, clockState, refused.orElse(null))))
+                      .submitRead(ClockDisputes.StoredState::readState)
+                      .thenApply(refused -> new Depot(services, clockState, refused)))
           .thenCompose(depot -> listen(services, depot));
     }
 

@@ -139,7 +139,9 @@ final class InboundHandshake implements Link.Listener {
               link.getPeer().siteId(), -offsetMillis, hello.getClockContinuity());
       depot.updateState();
       if (offsetMillis > 0) {
-        depot.getClockDisputes().recordRefusal(offsetMillis);
+        depot
+            .getClockDisputes()
+            .recordRefusal(link.getPeer().siteId(), offsetMillis, hello.getClockContinuity());
       }
     }
     if (!isGossip(hello) && depot.getClockMonitor().getMajority() != null) {
@@ -196,6 +198,7 @@ final class InboundHandshake implements Link.Listener {
       depot.getClockMonitor().recordAgreeingProcess(siteId, role, hello.getClockContinuity());
     } else {
       depot.getClockMonitor().recordConfirmingPeer(siteId, role, hello.getClockContinuity());
+      depot.getClockDisputes().clearRefusedDevices();
     }
   }
 

@@ -2,9 +2,11 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
 import io.syncline.storage.Replica;
+import io.syncline.sync.protocol.ClockRecorder;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.PushSender;
 import io.syncline.sync.protocol.StorageWorker;
+import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.wire.ClockStepDetector;
@@ -119,11 +121,28 @@ final class LocalWriter {
   private CompletableFuture<Boolean> recordClockCheck(ClockMonitor clockMonitor) {
     ClockStepDetector clockSteps = clockMonitor.getStepDetector();
     long leadMillis = clockMonitor.getAgreedClock().getLeadMillis();
+    ClockRecorder recorder = services.getClockRecorder();
     return services
         .getLog()
         .submitRead(log -> RestampRecords.readRanges(log, services.getSiteId()))
         .thenCompose(
-            ranges -> services.getClockRecorder().recordAcceptance(leadMillis, clockSteps, ranges));
+            ranges ->
+                readClockEvidence()
+                    .thenCompose(
+                        evidence ->
+                            recorder.recordAcceptance(leadMillis, clockSteps, ranges, evidence)));
+  }
+
+  /** Returns what a Welcome would say about the depots that have refused this site's syncs. */
+  private CompletableFuture<ConfirmedClocks> readClockEvidence() {
+    return services
+        .getReplica()
+        .submit(replica -> replica.getOutbox().listRefusingOriginIds())
+        .thenCompose(
+            originIds ->
+                services
+                    .getLog()
+                    .submitRead(log -> ConfirmedClockRecords.readEvidence(log, originIds)));
   }
 
   private CompletableFuture<Boolean> awaitPush() {

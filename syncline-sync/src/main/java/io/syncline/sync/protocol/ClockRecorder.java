@@ -5,7 +5,7 @@ import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.sync.protocol.wire.ClockContinuity;
-import io.syncline.sync.protocol.wire.ClockReading;
+import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.protocol.wire.Welcome;
@@ -14,7 +14,6 @@ import io.syncline.sync.wire.ClockComparison;
 import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ClockStepDetector;
 import io.syncline.sync.wire.RestampCodec;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,16 +39,15 @@ public final class ClockRecorder {
   /** Fails if the clock has stepped since the handshake. */
   public CompletableFuture<Boolean> recordAcceptance(OutboundHandshake.Agreement agreement) {
     Welcome welcome = agreement.welcome();
-    List<ClockReading> readings = new ArrayList<>(welcome.getConfirmedClocks().getReadingsList());
+    ConfirmedClocks.Builder evidence = welcome.getConfirmedClocks().toBuilder();
     if (welcome.hasClockReading()) {
-      readings.add(welcome.getClockReading());
+      evidence.addReadings(welcome.getClockReading());
     }
     return recordAcceptance(
         agreement.offsetMillis(),
         agreement.clockSteps(),
         welcome.getRestampedRanges(),
-        readings.stream().map(ClockComparison::decodeReading).toList(),
-        welcome.getConfirmedClocks().getDisputedOriginIdsList());
+        evidence.build());
   }
 
   /**
@@ -57,25 +55,24 @@ public final class ClockRecorder {
    *
    * @param offsetMillis this site's time minus the peer's
    * @param ranges what the depots know of this site's earlier restampings
+   * @param evidence the readings and disputes of the depots that have refused this site
    */
   public CompletableFuture<Boolean> recordAcceptance(
-      long offsetMillis, ClockStepDetector steps, RestampedRanges ranges) {
-    return recordAcceptance(offsetMillis, steps, ranges, List.of(), List.of());
-  }
-
-  private CompletableFuture<Boolean> recordAcceptance(
       long offsetMillis,
       ClockStepDetector steps,
       RestampedRanges ranges,
-      List<ClockSample> depotSamples,
-      List<Long> disputedOriginIds) {
+      ConfirmedClocks evidence) {
+    List<ClockSample> depotSamples =
+        evidence.getReadingsList().stream().map(ClockComparison::decodeReading).toList();
     return replica.execute(
         opened ->
             opened
                 .getDatabase()
                 .runInTransaction(
                     () -> {
-                      disputedOriginIds.forEach(opened.getOutbox()::disputeRefusals);
+                      evidence
+                          .getDisputedOriginIdsList()
+                          .forEach(opened.getOutbox()::disputeRefusals);
                       depotSamples.forEach(opened.getOutbox()::resolveProvisionalRefusals);
                       opened.getOutbox().recordClockAccepted(offsetMillis);
                       steps.checkNoStep();
