@@ -7,6 +7,7 @@ import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.wire.Link;
 import java.util.List;
@@ -170,7 +171,24 @@ final class GapRecovery {
         .thenCompose(
             clockCheck ->
                 new SnapshotCatchUp(services).loadSnapshot(link, TransferProgress.NONE, clockCheck))
-        .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector()));
+        .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector()))
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrapFailure(failure) instanceof TransportException
+                        && mayHaveOtherLink(gap.depotId(), link)
+                    ? CompletableFuture.completedFuture(false) // The gap remains, and is retried.
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /**
+   * Returns whether a link to {@code depotId} other than {@code link} is open, or may be opening.
+   * Depots that have dialed each other close one link, even during a download.
+   */
+  private boolean mayHaveOtherLink(int depotId, Link link) {
+    return gossip.isConnecting()
+        || gossip.getSessions().stream()
+            .anyMatch(
+                session -> session.getDepotId() == depotId && !session.getLink().equals(link));
   }
 
   private void runTask(CompletableFuture<?> task) {
