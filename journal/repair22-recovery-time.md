@@ -9,6 +9,7 @@
 **Fix.** `recover` uses the time of the last lost batch if that is earlier. Below that bound, and after `--release` without row clocks,
 the order cannot be decided: no file has the timestamp. A lost edit of day 0 and one of day 1.5 leave the same rows and batch bounds if one batch spans both days.
 The first must lose to an edit of day 1, and the second must win.
+`recover` therefore warns with the number of such rows and the time that they got, and the help of `--release` states its effect.
 
 **Cost.** None.
 

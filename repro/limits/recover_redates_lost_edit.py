@@ -2,7 +2,7 @@
 """P2: an edit that `recover` returns to a restored depot must still lose to an edit that was made a day later."""
 
 from support import create_backup, restore_backup, sync_until_note, wait_for_note
-from fleet import Fleet, run_scenario, wait_until
+from fleet import Fleet, check_equal, run_scenario, wait_until
 from history.support import DAY_S, JOB_SCHEMA_SQL, NOTE_SQL, MachineClocks, collect_row_clocks
 from replication.support import try_sync
 
@@ -30,7 +30,8 @@ def recover_collected_edit(fleet: Fleet, is_control: bool, has_later_edit: bool 
     fleet.start_server("hq")
     try_sync(fleet, "a")
     fleet.run_command("snapshot", "a", fleet.root / "a.snapshot")
-    fleet.run_command("recover", "hq", fleet.root / "a.snapshot")
+    stderr = fleet.run_command("recover", "hq", fleet.root / "a.snapshot").stderr
+    check_equal("have no timestamps" in stderr, not is_control, f"whether recover warns ({stderr})")
     wait_for_note(fleet, "hq", "day 0")
     for site in "late", "a", "late", "a":
         try_sync(fleet, site)

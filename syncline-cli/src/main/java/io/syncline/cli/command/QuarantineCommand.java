@@ -48,7 +48,7 @@ final class QuarantineCommand extends ReplicaCommand {
       arity = "0..1",
       paramLabel = "AUTHOR",
       description =
-          "At headquarters: make every site apply the edits listed as revoked_depot, all or those of one site. Without AUTHOR, also those listed as history, whose row clocks are lost.")
+          "At headquarters: make every site apply the edits listed as revoked_depot, all or those of one site. Without AUTHOR, also those listed as history, whose row clocks are lost; these can overwrite newer values.")
   @Nullable String releasedAuthor;
 
   @Override

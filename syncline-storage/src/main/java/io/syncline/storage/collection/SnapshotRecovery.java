@@ -18,6 +18,7 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets a site join a snapshot that has collected the clocks of edits which the site has lost. Their
@@ -32,12 +35,15 @@ import org.jspecify.annotations.Nullable;
  * they can have had, with site id 0.
  */
 public final class SnapshotRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotRecovery.class);
+
   private final Database database;
   private final Database snapshot;
   private final Outbox outbox;
   private final Catalog catalog;
   private final Function<Timestamp, Delivery> snapshotDeliveries;
   private final Timestamp recoveryTime;
+  private long datedRowCount;
 
   private SnapshotRecovery(Database database, Outbox outbox, Catalog catalog, Database snapshot) {
     this.database = database;
@@ -106,6 +112,12 @@ public final class SnapshotRecovery {
     ContentScanner.forEachDifferingPart(
         snapshot, database, catalog, ScanPosition.START, Long.MAX_VALUE, this::dateRows);
     new CollectionCuts(snapshot).clearCut();
+    if (datedRowCount > 0) {
+      LOGGER.warn(
+          "the recovered edits of rowCount={} have no timestamps and are dated {}; they beat every edit before that time, also one that was made after them",
+          datedRowCount,
+          Instant.ofEpochMilli(Timestamp.toEpochMillis(recoveryTime.clock())));
+    }
   }
 
   private void dateRows(Set<RowReference> rows) {
@@ -117,6 +129,9 @@ public final class SnapshotRecovery {
         RowState dated =
             dateRow(
                 table, states.readState(table, row.key()), siteStates.readState(table, row.key()));
+        if (BatchReconstruction.listWriteTimes(dated).contains(recoveryTime)) {
+          datedRowCount++;
+        }
         updates.putClock(table, dated, !dated.isVisible());
       }
     }
