@@ -1,11 +1,12 @@
 # A table that was refilled in steps got other keys than in SQLite
 
 - **Found by** an independent, model-run test of the fixes to publishing.
-- **Symptom.** References broke after a refill with an explicit first key, or in a second file.
-- **Cause.** Deleted keys were released only by a key that the same file assigned in the empty table.
-- **Fix.** A DELETE without a condition releases them, and so does an earlier migration that left the table empty. Open: a
-  declared AUTOINCREMENT counter at headquarters lacks other sites' keys. Raising it would also affect the tables of earlier
-  releases, whose added keyword looks the same, and would break their refills.
-- **Cost.** None.
-- **Tests.** `MigrationKeyTest`, `repro/schema/reseed_in_steps_gets_other_keys.py`. The open part:
-  `repro/schema/reseed_ignores_merged_counter.py`.
+- **Symptom.** References broke after a refill with an explicit first key, or in a second file. An AUTOINCREMENT table reused other sites' keys.
+- **Cause.** Deleted keys were released only by a key that the same file assigned in the empty table. Merges do not advance the counter.
+- **Fix.** A DELETE without a condition releases them, and so does an earlier migration that left the table empty. The script's copy of a
+  declared AUTOINCREMENT counter is raised to the largest key of the rows and tombstones.
+- **Open.** In a table that an earlier release created, the added keyword has the same text as a declared one, and the two need different keys.
+  A key whose tombstone is collected is no longer known. `migrate` reports neither case.
+- **Cost.** One scan of the row clocks above the largest row of each written AUTOINCREMENT table; not measured.
+- **Tests.** `MigrationKeyTest`, `repro/schema/reseed_in_steps_gets_other_keys.py`, `repro/schema/reseed_ignores_merged_counter.py`. The open part:
+  `repro/schema/old_table_reseed_ignores_merged_counter.py`.

@@ -11,7 +11,7 @@ The control refills in one file without an explicit key, or inserts the largest 
 import sys
 
 from support import query_plain_sqlite
-from fleet import HEADQUARTERS, Fleet, run_scenario
+from fleet import HEADQUARTERS, LAUNCHER, Fleet, get_previous_launcher, run_scenario
 
 SCHEMA_SQL = """
 CREATE TABLE state(id INTEGER PRIMARY KEY {0}, name TEXT);
@@ -22,9 +22,14 @@ INSERT_SQL = "INSERT INTO state(name) VALUES ('Open'), ('Done');"
 STATE_QUERY = "SELECT id, name FROM state ORDER BY id"
 
 
-def reseed_in_steps(fleet: Fleet, is_control: bool, keyword: str = "") -> None:
+def reseed_in_steps(fleet: Fleet, is_control: bool, keyword: str = "", release: str = "") -> None:
+    fleet.launcher = get_previous_launcher(release) if release else LAUNCHER
     schema_sql = SCHEMA_SQL.format(keyword)
     fleet.start_headquarters(schema_sql)
+    if release:
+        fleet.kill_server("hq")
+        fleet.launcher = LAUNCHER
+        fleet.start_server("hq")
     fleet.add_devices("laptop")
     author, edit_sql, migrations = "laptop", "DELETE FROM state WHERE id = 3", [CLEAR_SQL + INSERT_SQL]
     if keyword:

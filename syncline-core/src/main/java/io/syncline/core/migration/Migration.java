@@ -1,6 +1,7 @@
 package io.syncline.core.migration;
 
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
@@ -84,6 +85,11 @@ public final class Migration {
 
   public int getVersion() {
     return catalog.getVersion();
+  }
+
+  /** Returns the version of the encoding that the publishing release wrote. */
+  public int getFormatVersion() {
+    return new ByteReader(encoded).readInt("formatVersion");
   }
 
   public String getName() {

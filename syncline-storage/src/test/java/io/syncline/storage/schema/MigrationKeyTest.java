@@ -137,6 +137,31 @@ class MigrationKeyTest {
     assertRows("SELECT id || name FROM state WHERE id ORDER BY id", "'1a'", "'2b'", "'3c'");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "DELETE FROM state WHERE id = 2", "DELETE FROM state"})
+  void refilledAutoincrementTableContinuesAfterMergedKeys(String earlierSql) {
+    fleet.migrate("CREATE TABLE state(id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT)");
+    fleet.editRows(fleet.laptop, "INSERT INTO state VALUES (1, 'open'), (2, 'done')");
+    fleet.syncAll();
+    if (!earlierSql.isEmpty()) {
+      fleet.migrate(earlierSql);
+    }
+    fleet.migrate("DELETE FROM state; INSERT INTO state(name) VALUES ('Open'), ('Done')");
+    assertRows("SELECT id FROM state ORDER BY id", "3", "4");
+  }
+
+  @Test
+  void refilledAutoincrementTableAvoidsKeyRunsOfSites() {
+    fleet.migrate("CREATE TABLE state(id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT)");
+    fleet.editRows(fleet.laptop, "INSERT INTO state(name) VALUES ('open')");
+    fleet.syncAll();
+    long mergedKey = fleet.laptop.getDatabase().queryLong("SELECT id FROM state");
+    fleet.migrate("DELETE FROM state; INSERT INTO state(name) VALUES ('Open')");
+    assertThat(fleet.laptop.getDatabase().queryLong("SELECT id FROM state"))
+        .isGreaterThan(mergedKey)
+        .matches(key -> KeyLayout.isKeyOfSite(key, 0));
+  }
+
   private void assertRows(String query, String... expectedRows) {
     for (Replica site : fleet.replicas) {
       assertThat(TestSite.queryRows(site.getDatabase(), query)).containsExactly(expectedRows);

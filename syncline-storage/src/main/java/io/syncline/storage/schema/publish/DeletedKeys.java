@@ -7,6 +7,7 @@ import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.capture.KeyLayout;
 import io.syncline.storage.row.RowClocks;
@@ -61,9 +62,21 @@ final class DeletedKeys {
                 .flatMap(alias -> replica.getCatalog().findLiveTable(alias).stream())
                 .filter(table -> writtenTableIds.contains(table.getId()))
                 .filter(table -> TableInfo.readTable(database, table.getName()).hasRowidAlias())
-                .mapToLong(this::scanTombstones)
+                .mapToLong(table -> scanTombstones(table, /* skipsEmptiedTable= */ true))
                 .max()
                 .orElse(0L));
+  }
+
+  /** Returns the largest INTEGER PRIMARY KEY of the rows and tombstones of {@code table}, or 0. */
+  long findMaxUsedKey(Table table) {
+    return Math.max(
+        scanTombstones(table, /* skipsEmptiedTable= */ false),
+        database.queryLong(
+            Text.format(
+                "SELECT max(%1$s) FROM %2$s WHERE %1$s < ?",
+                quoteIdentifier(table.getKeyColumns().get(0).name()),
+                quoteIdentifier(table.getName())),
+            KeyLayout.MIN_LARGE_KEY / 2));
   }
 
   /**
@@ -99,8 +112,8 @@ final class DeletedKeys {
         != 0;
   }
 
-  /** Returns 0 for a table that an earlier migration has emptied. */
-  private long scanTombstones(Table table) {
+  /** With {@code skipsEmptiedTable}, returns 0 if an earlier migration has emptied the table. */
+  private long scanTombstones(Table table, boolean skipsEmptiedTable) {
     boolean[] isDeletedByMigration = new boolean[1];
     long maxRowid =
         database.queryLong("SELECT max(rowid) FROM " + quoteIdentifier(table.getName()));
@@ -120,6 +133,6 @@ final class DeletedKeys {
               }
               return true;
             });
-    return isDeletedByMigration[0] && !hasRows(table) ? 0 : maxKey.get();
+    return skipsEmptiedTable && isDeletedByMigration[0] && !hasRows(table) ? 0 : maxKey.get();
   }
 }

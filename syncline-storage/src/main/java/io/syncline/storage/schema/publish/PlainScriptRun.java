@@ -30,6 +30,9 @@ import java.util.Set;
  * particular to Syncline and to the site is removed. The result defines the migration.
  */
 final class PlainScriptRun {
+  /** In earlier migration formats, an added AUTOINCREMENT has the same text as a declared one. */
+  private static final int MIN_MARKED_KEYWORD_FORMAT = 3;
+
   private final Database database;
   private final KeyRunAllocator keyAllocator;
   private final ConflictClauses conflictClauses;
@@ -61,13 +64,33 @@ final class PlainScriptRun {
       timeFunctions.installOn(database, script.sql());
       database.executeScript("PRAGMA synchronous = OFF");
       MigrationScript statements = new MigrationScript(script.sql());
-      PlainScriptRun run =
-          new PlainScriptRun(
-              database,
-              replica.getCatalog(),
-              new DeletedKeys(replica, statements, script.writtenTables()));
+      DeletedKeys deletedKeys = new DeletedKeys(replica, statements, script.writtenTables());
+      PlainScriptRun run = new PlainScriptRun(database, replica.getCatalog(), deletedKeys);
       database.runInTransaction(() -> run.restoreDeclaredSchema(replica.getCatalog(), script));
+      script.writtenTables().stream()
+          .filter(table -> run.hasDeclaredAutoincrement(replica, table))
+          .forEach(table -> run.raiseCounter(table, deletedKeys.findMaxUsedKey(table)));
       run.runStatements(statements);
+    }
+  }
+
+  /** Call after {@link #restoreDeclaredSchema}. */
+  private boolean hasDeclaredAutoincrement(ReplicaSchema replica, Table table) {
+    return replica
+            .findMigration(table.getCreatedVersion())
+            .filter(migration -> migration.getFormatVersion() >= MIN_MARKED_KEYWORD_FORMAT)
+            .isPresent()
+        && SchemaObject.find(database, "table", table.getName())
+            .filter(object -> object.parseSql().containsSequence("AUTOINCREMENT"))
+            .isPresent();
+  }
+
+  /** Merges do not advance the AUTOINCREMENT counter. */
+  private void raiseCounter(Table table, long maxKey) {
+    if (database.execute(
+            "UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = ?", maxKey, table.getName())
+        == 0) {
+      database.execute("INSERT INTO sqlite_sequence VALUES (?, ?)", table.getName(), maxKey);
     }
   }
 
