@@ -12,7 +12,7 @@ import re
 import sys
 from pathlib import Path
 
-from typed_load import TYPED_TABLES, build_row_id, decode_value, is_typed_row
+from typed_load import TYPED_TABLES, build_row_id, decode_value, invert_cell, is_typed_row
 
 NOTIFICATION_TIMEOUT_S = 20
 NEVER = float("-inf")
@@ -401,6 +401,7 @@ class Checker:
                 )
             before_index = bisect.bisect(reads[depot], event["start"], key=lambda read: read["time"]) - 1
             after_index = bisect.bisect(reads[site], event["time"], key=lambda read: read["start"])
+            start_index = bisect.bisect(reads[site], event["start"], key=lambda read: read["time"])
             if before_index < 0 or after_index == len(reads[site]):
                 continue
             before, after = reads[depot][before_index], reads[site][after_index]
@@ -429,6 +430,16 @@ class Checker:
                     event["time"],
                     f"{site}: pending_edit_count={after['pending']} after a complete round at {depot}",
                 )
+            is_pinned = any(read["pin"] for read in reads[site][max(0, start_index - 1) : after_index + 1])
+            is_behind = after["version"] < before["version"] or (missing and after["held"])
+            if is_behind and not is_pinned and event["code"] == 0:
+                self.add_violation(
+                    "HELD_AFTER_ROUND",
+                    (site, event["time"]),
+                    event["time"],
+                    f"{site}: exit 0 at {depot} with version {after['version']} of {before['version']}, "
+                    f"held={after['held']}, (shown, depot's): {missing}",
+                )
             if missing and not after["held"] and event["code"] == 0:
                 self.add_violation(
                     "INCOMPLETE_ROUND",
@@ -438,9 +449,17 @@ class Checker:
                 )
 
     def check_conflicts(self, site: str, final: dict, rows: dict, is_copied: bool) -> None:
-        listed = collections.defaultdict(set)
-        for _, _, _, value, kind, *_ in final["conflicts"]:
+        listed, listed_counts, certain_counts = (
+            collections.defaultdict(set),
+            collections.Counter(),
+            collections.Counter(),
+        )
+        for _, _, _, value, kind, _, cell_count in final["conflicts"]:
             listed[get_base_value(value)].add(kind)
+            listed_counts[get_base_value(value)] += cell_count
+        for _, _, column, value, kind, _, cell_count in self.get_final_sites()[site]["conflicts"]:
+            certain_counts[get_base_value(value)] += cell_count * (kind != "undetermined")
+            self.check_conflict_column(site, final["version"], column, value)
         listed_rows = {
             (table.split("_")[0], re.sub(r"\D", "", str(key)))
             for table, key, column, *_ in final["conflicts"]
@@ -451,11 +470,9 @@ class Checker:
         has_loaded_snapshot = final.get("has_loaded_snapshot") or any(
             event["result"].get("is_snapshot_loaded") for event in self.find_events("round", site)
         )
-        unlisted_rule = (
-            "CONFLICT_UNLISTED:conf7" if has_loaded_snapshot and self.plan["history_seconds"] else "CONFLICT_UNLISTED"
-        )
-        if is_copied:
-            unlisted_rule = "CONFLICT_UNLISTED:conf12"
+        has_loaded_snapshot |= any(event["variant"] == "empty_depot" for event in self.find_events("disk_loss", site))
+        suffix = ":conf12" if is_copied and has_loaded_snapshot else ""
+        unlisted_rule = "CONFLICT_UNLISTED" + suffix
         self.check_typed_conflicts(site, final, rows, unlisted_rule, min_offset_s)
         listed_rows |= {tuple(row_id.split("/")) for row_id, column, *_ in final["typed_conflicts"] if column is None}
         for row_id, edits in self.row_edits.items():
@@ -465,7 +482,6 @@ class Checker:
             if delete and delete["transaction"]["site"] == site and delete["transaction"]["offset_s"] >= min_offset_s:
                 self.counts["expected_lost_deletes"] += 1
                 if tuple(row_id.split("/")) not in listed_rows:
-                    suffix = ":conf12" if is_copied else classify_lost_delete(delete, edits)
                     self.add_violation(
                         "DELETE_UNLISTED" + suffix,
                         delete["value"],
@@ -484,7 +500,10 @@ class Checker:
                     or transaction["sequence"] <= other["transaction"]["seen"].get(transaction["author"], [0, 0])[1]
                     for other in edits[index + 1 :]
                 )
+                min_lost_count = max_lost_count = 0
                 for identity in edit["columns"]:
+                    if re.search(r"\.v\d+b$", identity):
+                        continue  # The second identity of a column with two inputs.
                     is_own = any(
                         other["transaction"]["site"] == site
                         and (other["kind"] == "delete" or identity in other["columns"])
@@ -492,6 +511,18 @@ class Checker:
                         for other in edits[index + 1 :]
                     )
                     is_current = get_base_value((rows.get(row_id) or {}).get(identity)) == edit["value"]
+                    max_lost_count += not is_current and (
+                        (identity, edit["value"]) not in replaced
+                        or any(
+                            (
+                                other["kind"] == "delete"
+                                or (identity in other["columns"] and other["high"] > edit["low"])
+                            )
+                            and not has_seen(other["transaction"], transaction)
+                            and not has_seen(transaction, other["transaction"])
+                            for other in edits
+                        )
+                    )
                     if (
                         identity in final_identities
                         and not is_own
@@ -499,13 +530,23 @@ class Checker:
                         and (identity, edit["value"]) not in replaced
                     ):
                         self.counts["expected_conflicts"] += 1
-                        if edit["value"] not in listed:
+                        min_lost_count += 1
+                        if listed_counts[edit["value"]] < min_lost_count:
                             self.add_violation(
                                 unlisted_rule,
                                 edit["value"],
                                 edit["low"],
                                 f"{site} {row_id} {identity} = {edit['value']}",
                             )
+                dropped_count = len(set(edit["columns"]) - final_identities)
+                if certain_counts[edit["value"]] > max_lost_count + dropped_count:
+                    self.add_violation(
+                        "CONFLICT_EXCESS",
+                        edit["value"],
+                        edit["low"],
+                        f"{site} {row_id} {edit['value']} is listed as {listed[edit['value']]} in "
+                        f"{certain_counts[edit['value']]} columns, but max_lost_count={max_lost_count}",
+                    )
                 if (
                     is_known_loss
                     and all(other["kind"] != "delete" for other in edits)
@@ -513,14 +554,29 @@ class Checker:
                     and not self.find_events("clock")
                 ):
                     self.add_violation(
-                        "CONFLICT_SPURIOUS" + ":conf8" * is_copied,
+                        "CONFLICT_SPURIOUS",
                         edit["value"],
                         edit["low"],
                         f"{site} {row_id} {edit['value']}",
                     )
 
+    def check_conflict_column(self, site: str, version: int, column: str | None, value: object) -> None:
+        """Check that `column` is not the name of a live column that the write of `value` did not assign."""
+        if edit := self.edits.get(get_base_value(value)):
+            identity = self.versions[version]["tables"][edit["row"].split("/")[0]]["columns"].get(column)
+            if identity and identity.split("|")[0] not in edit["columns"]:
+                self.add_violation(
+                    "CONFLICT_COLUMN",
+                    value,
+                    edit["low"],
+                    f"{site} lists {value} of {edit['columns']} under {identity}",
+                )
+
     def check_typed_conflicts(self, site: str, final: dict, rows: dict, unlisted_rule: str, min_offset_s: int) -> None:
         listed = {(row_id, column, value) for row_id, column, value, _ in final["typed_conflicts"]}
+        # A write of an earlier schema version can be listed before or after the transform.
+        inverted = {(row_id, column, invert_cell(row_id, column, value)) for row_id, column, value in listed}
+        has_transforms = self.plan.get("typed_transforms")
         written = set()
         for row_id, edits in self.row_edits.items():
             if not is_typed_row(row_id):
@@ -553,7 +609,9 @@ class Checker:
                     ):
                         continue
                     self.counts["expected_conflicts"] += 1
-                    if (row_id, column, value) not in listed:
+                    if (row_id, column, value) not in listed and not (
+                        has_transforms and (row_id, column, value) in inverted
+                    ):
                         self.add_violation(
                             unlisted_rule,
                             edit["value"],
@@ -561,6 +619,8 @@ class Checker:
                             f"{site} {row_id} {column} of {edit['value']} = {value!r}",
                         )
         for row_id, column, value in listed - written:
+            if has_transforms and (row_id, column, invert_cell(row_id, column, value)) in written:
+                continue
             if column is not None and not column.startswith("unused"):
                 self.add_violation(
                     "CONFLICT_VALUE",
@@ -611,10 +671,7 @@ class Checker:
 
     def check_revocation(self, site: str, revocation_time: float) -> None:
         """Check that no transaction made after `revocation_time` passes between `site` and the fleet."""
-        has_disk_loss = any(
-            event["time"] > revocation_time and event["site"][0] != "l" for event in self.find_events("disk_loss")
-        )
-        rule = "REVOKED_ACCESS:admin4" if has_disk_loss else "REVOKED_ACCESS"
+        rule = "REVOKED_ACCESS"
         for event in self.find_events("round", site):
             self.counts["revoked_rounds"] += event["start"] > revocation_time
             if event["start"] > revocation_time and event["code"] in (0, 5):
@@ -667,6 +724,39 @@ class Checker:
                         f"{site} {edit['row']} {identity} = {edit['value']}",
                     )
 
+    def check_own_dropped_values(self, site: str, final: dict) -> None:
+        """Check that `site` lists each own value that reached headquarters after its column's drop."""
+        listed = set(map(get_base_value, final["dropped_values"] + [entry[3] for entry in final["conflicts"]]))
+        min_offset_s = max([event["offset_s"] for event in self.find_events("advance")], default=0) - 29 * 86400
+        for row_id, edits in self.row_edits.items():
+            if is_typed_row(row_id):
+                continue
+            replaced = set().union(*map(get_replaced_values, edits))
+            for index, edit in enumerate(edits):
+                transaction = edit["transaction"]
+                version = transaction.get("arrival_versions", {}).get("hq", 0)
+                if (
+                    transaction["site"] != site
+                    or version <= transaction["version"]
+                    or transaction["offset_s"] < min_offset_s
+                ):
+                    continue
+                for identity in set(edit["columns"]) - self.get_identities(version):
+                    if (identity, edit["value"]) in replaced or any(
+                        other["transaction"]["site"] == site
+                        and (other["kind"] == "delete" or identity in other["columns"])
+                        for other in edits[index + 1 :]
+                    ):
+                        continue
+                    self.counts["expected_own_dropped_values"] += 1
+                    if edit["value"] not in listed:
+                        self.add_violation(
+                            "OWN_DROPPED_UNLISTED",
+                            edit["value"],
+                            edit["low"],
+                            f"{site} {row_id} {identity} = {edit['value']}",
+                        )
+
     def check_run(self) -> int:
         self.load_transactions()
         final_sites = self.get_final_sites()
@@ -706,7 +796,9 @@ class Checker:
                 conflicts = {key: sum((event[key] for event in copies), []) for key in ("conflicts", "typed_conflicts")}
                 self.check_conflicts(site, final | conflicts, rows, site[:2] in copied_sites)
                 if site[:2] not in copied_sites and final["dropped_values"] is not None:
-                    self.check_dropped_values(site, final)
+                    self.check_own_dropped_values(site, final)
+                    if site[0] != "l":
+                        self.check_dropped_values(site, final)
         for event in self.find_events("violation"):
             self.add_violation(event["rule"], event["time"], event["time"], event["text"])
         self.counts["faults"] = len(self.find_events("fault"))
@@ -752,16 +844,6 @@ def find_lost_delete(edits: list[dict]) -> dict | None:
             )
             return edit if is_lost else None
     return None
-
-
-def classify_lost_delete(delete: dict, edits: list[dict]) -> str:
-    """Return the suffix of the open bug that has the symptom of the unlisted `delete`, or an empty string."""
-    inserts = [edit for edit in edits if edit["kind"] == "insert"]
-    if sum(insert["low"] > delete["high"] for insert in inserts) > 1:
-        return ":conf17"
-    is_adopted = not is_typed_row(delete["row"]) and not delete["row"].startswith("assigned")
-    has_seen_insert = any(has_seen(inserts[-1]["transaction"], insert["transaction"]) for insert in inserts[:-1])
-    return ":conf19" if is_adopted and len(inserts) > 1 and not has_seen_insert else ""
 
 
 def get_base_value(value: object) -> str | None:

@@ -34,6 +34,18 @@ def append_record(kind: str, **fields: object) -> None:
     history_file.write(json.dumps(dict(kind=kind, time=time.monotonic(), **fields), separators=(",", ":")) + "\n")
 
 
+def is_inverted_version(version: int) -> bool:
+    return PLAN["typed_transforms"] and version % 2 == 0
+
+
+def read_skew() -> tuple[int, int]:
+    """Return the site's clock error in seconds, and the time in nanoseconds at which it was set."""
+    path = ROOT / f"{SITE}.clock"
+    if not path.exists():
+        return 0, 0
+    return int.from_bytes(path.read_bytes(), sys.byteorder, signed=True), path.stat().st_mtime_ns
+
+
 def build_row(identities: list[str], values: list[str | None]) -> dict[str, str | None]:
     row = {}
     for identity, value in zip(identities, values):
@@ -92,7 +104,7 @@ def read_state(connection: sqlite3.Connection, is_full: bool, start_time: float)
             anomalies.append(["LOCAL_TRIGGER", str(differences[:4])])
     if "residual_rows" in PLAN["steps"].split(","):
         anomalies += check_residual_rows(connection, version)
-    typed_rows = read_typed_rows(connection)
+    typed_rows = read_typed_rows(connection, is_inverted_version(version))
     rows |= typed_rows
     has_violation_query = (
         not PLAN["is_first_release_upgrade"]
@@ -199,7 +211,7 @@ def commit_transaction(connection: sqlite3.Connection) -> None:
         typed_rows = {row_id: row for row_id, row in previous_rows.items() if is_typed_row(row_id)}
         for index in range(generator.randint(0, PLAN["typed_statements"])):
             typed_rows, new_edits, new_anomalies = execute_typed_statement(
-                connection, generator, typed_rows, f"{AUTHOR}:{sequence}:t{index}"
+                connection, generator, typed_rows, f"{AUTHOR}:{sequence}:t{index}", is_inverted_version(version)
             )
             edits += new_edits
             anomalies += new_anomalies
@@ -229,14 +241,15 @@ def run_embedded_sync(bridge: JdbcConnection) -> None:
     operation = generator.choices([None, "start_sync", "stop_sync", "sync_once", "inspect_site"], [83, 3, 2, 7, 5])[0]
     if (ROOT / f"{SITE}.offline").exists():
         operation = "stop_sync"
-    start_time = time.monotonic()
+    start_time, start_skew = time.monotonic(), read_skew()
     reply = bridge.send_request(operation) if operation else {}
     if operation == "sync_once":
         fields = dict(re.findall(r"(\w+)=([^,\]]*)", reply.get("result", "")))
         code = 1 if "failure" in reply else 5 if fields["isIsolated"] == "true" else 0
         depot = "" if code == 1 else fields["depotName"].replace("headquarters", "hq")
         reply["is_snapshot_loaded"] = fields.get("isSnapshotLoaded") == "true"
-        append_record("round", site=SITE, start=start_time, code=code, depot=depot, result=reply, skew_s=None)
+        skew_s = start_skew[0] if start_skew == read_skew() else None
+        append_record("round", site=SITE, start=start_time, code=code, depot=depot, result=reply, skew_s=skew_s)
     if notifications := bridge.send_request("take_notifications")["notifications"]:
         append_record("notifications", notifications=notifications)
 

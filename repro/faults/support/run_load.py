@@ -122,6 +122,7 @@ parser.add_argument("--typed-statements", type=int, default=3, help="maximum per
 parser.add_argument(
     "--slow-devices", default="", help="devices that receive at --link-mbit, and so catch up from changed rows"
 )
+parser.add_argument("--typed-transforms", action="store_true", help="each migration also transforms integers and reals")
 parser.add_argument("--link-mbit", type=float, default=6)
 parser.add_argument(
     "--upgrade", action="store_true", help="start on $SYNCLINE_PREVIOUS, and upgrade each site under load"
@@ -146,7 +147,7 @@ LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
 ROOT = Path(tempfile.mkdtemp(prefix=f"load-{OPTIONS.seed}-"))
 START_TIME = time.monotonic()
 DRAIN_TIMEOUT_S = 120
-VERSIONS = build_versions(OPTIONS.seed, OPTIONS.migrations, OPTIONS.steps.split(","))
+VERSIONS = build_versions(OPTIONS.seed, OPTIONS.migrations, OPTIONS.steps.split(","), OPTIONS.typed_transforms)
 MIRROR_SQL = """
     CREATE TABLE local_mirror(id TEXT COLLATE NOCASE PRIMARY KEY, a TEXT, b TEXT);
     INSERT INTO local_mirror SELECT id, a, b FROM tag;
@@ -1094,6 +1095,7 @@ def drain_fleet():
         if site.query_rows("SELECT pinned_version FROM syncline_status")[0][0]:
             site.run_command("unpin", is_required=True)
     record_event("drain")
+    migration_file_count = len(list((ROOT / "migrations").iterdir()))  # Without faults, `migrate` must publish them.
     deadline = time.monotonic() + DRAIN_TIMEOUT_S
     status_sql = (
         "SELECT latest_schema_version - schema_version, pending_edit_count, quarantined_edit_count FROM syncline_status"
@@ -1108,6 +1110,8 @@ def drain_fleet():
                     [device for device in devices if not device.is_revoked],
                 )
             )
+        if depots[0].query_rows("SELECT latest_schema_version FROM syncline_status")[0][0] <= migration_file_count:
+            codes.append(depots[0].run_command("migrate", ROOT / "migrations", "--yes")[0])
         time.sleep(2)
         states = {
             site.name: (
@@ -1133,13 +1137,15 @@ def drain_fleet():
             add_violation("INTEGRITY", f"{site.name}: {result[:3]}")
         if differences := site.query_rows("SELECT * FROM syncline_differences"):
             add_violation("REPAIRED_DIFFERENCE", f"{site.name}: {len(differences)} rows: {differences[:2]}")
+        violations = site.query_rows(site.query_rows("SELECT sql FROM syncline_violation_query")[0][0])
+        if (code := site.run_command("violations", "--check")[0]) != int(bool(violations)):
+            add_violation("VIOLATION_LIST", f"{site.name}: --check exits with {code} for {len(violations)} violations")
         dropped_values = None
-        if site.is_depot:
-            code, output = site.run_command("quarantine", "--json", "--limit", 100000)
-            if code == 0 and json.loads(output)["next_page"] is None:
-                dropped_values = sorted(
-                    {str(value) for entry in json.loads(output)["dropped_values"] for value in entry["values"].values()}
-                )
+        code, output = site.run_command("quarantine", "--json", "--limit", 100000)
+        if code == 0 and json.loads(output)["next_page"] is None:
+            dropped_values = sorted(
+                {str(value) for entry in json.loads(output)["dropped_values"] for value in entry["values"].values()}
+            )
         typed_conflicts = [
             [parse_row_key(table, key), column, encode_value(value), kind]
             for table, key, column, value, kind in site.query_rows(
@@ -1155,7 +1161,8 @@ def drain_fleet():
             dropped_values=dropped_values,
             has_loaded_snapshot="snapshot" in (ROOT / f"{site.name}.log").read_text(),
             conflicts=site.query_rows(
-                "SELECT table_name, iif(table_name LIKE 'bulk%', row_key / 1000000, row_key), column_name, lost_value, kind, min(lost_time) "
+                "SELECT table_name, iif(table_name LIKE 'bulk%', row_key / 1000000, row_key), column_name, lost_value, kind, min(lost_time), "
+                "count(*) / count(DISTINCT row_key) "
                 f"FROM syncline_conflicts WHERE table_name NOT IN {tuple(TYPED_TABLES)} "
                 "AND typeof(lost_value) <> 'blob' GROUP BY 1, 2, 3, 4, 5"
             ),

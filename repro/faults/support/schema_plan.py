@@ -4,7 +4,7 @@ import copy
 import random
 import sqlite3
 
-from typed_load import TYPED_SCHEMA_SQL, generate_typed_migration
+from typed_load import TYPED_SCHEMA_SQL, generate_typed_migration, generate_typed_transforms
 
 ITEM_COUNT = 240
 TAG_COUNT = 80
@@ -60,7 +60,9 @@ def check_residual_rows(connection: sqlite3.Connection, version: int) -> list[li
     return [["MIGRATION_ROWS", f"v{version} shows version_row={rows}"]] * (rows != expected)
 
 
-def build_versions(seed: int, migration_count: int, step_kinds: list[str]) -> list[dict | None]:
+def build_versions(
+    seed: int, migration_count: int, step_kinds: list[str], has_typed_transforms: bool = False
+) -> list[dict | None]:
     """Return one description per schema version, indexed by version. `columns` maps a name to a permanent identity."""
     generator = random.Random(f"{seed}schema")
     tables = {
@@ -180,6 +182,7 @@ def build_versions(seed: int, migration_count: int, step_kinds: list[str]) -> li
                 "UPDATE version_row SET latest_version = (SELECT max(id) FROM version_row)",
             ]
         statements += generate_typed_migration(random.Random(f"{seed}typed{number}"), number)
+        statements += generate_typed_transforms() * has_typed_transforms
         version["sql"] = "".join(statement + ";\n" for statement in statements)
         versions.append(version)
     return versions

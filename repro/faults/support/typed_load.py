@@ -39,6 +39,7 @@ TYPED_SCHEMA_SQL = f"""
       label TEXT COLLATE NOCASE, PRIMARY KEY(parent_id, label));
     CREATE TRIGGER child_insert AFTER INSERT ON child BEGIN
       UPDATE parent SET note = new.note WHERE id = new.parent_id; END;"""
+INVERTED_COLUMNS = [("reading", "v_any"), ("measure", "v_any"), ("measure", "v_integer")]
 INTEGERS = [0, 1, -1, 7, 127, 128, 2**31, 2**47, 2**53, 2**53 + 1, 2**63 - 1, -(2**63)]
 REALS = [0.0, -0.0, 1.0, 7.0, 0.1, 5e-324, 2.0**47, 2.0**53, 2.0**63, 1e308, float("inf"), float("-inf")]
 TEXTS = ["", "a", "A", "a ", "1", "1.0", "a\0b", "\u00e9", "\U0001f527", "\ufeffa", "'\"\r\n"]
@@ -97,13 +98,32 @@ def is_typed_row(row_id: str) -> bool:
     return row_id.split("/")[0] in TYPED_TABLES
 
 
-def read_typed_rows(connection: sqlite3.Connection) -> dict[str, dict[str, str]]:
+def invert_cell(row_id: str, column: str, text: str) -> str:
+    """Return the encoded value `text` after the transform of generate_typed_transforms, which is its own inverse."""
+    if (row_id.split("/")[0], column) not in INVERTED_COLUMNS or text[0] not in "ir":
+        return text
+    value = decode_value(text)
+    return encode_value(~value if text[0] == "i" else -value)
+
+
+def generate_typed_transforms() -> list[str]:
+    """Return statements that complement each integer and negate each real in INVERTED_COLUMNS."""
+    return [
+        f"UPDATE {table} SET {column} = CASE typeof({column}) WHEN 'integer' THEN ~{column} "
+        f"WHEN 'real' THEN {column} * -1.0 ELSE {column} END"
+        for table, column in INVERTED_COLUMNS
+    ]
+
+
+def read_typed_rows(connection: sqlite3.Connection, is_inverted: bool) -> dict[str, dict[str, str]]:
     rows = {}
     for table, (key_columns, columns) in TYPED_TABLES.items():
         for values in connection.execute(f"SELECT {', '.join(key_columns + columns)} FROM {table}"):
             row_id = build_row_id(table, values[: len(key_columns)])
             row_id += " duplicate" * (row_id in rows)  # No edit has that id, so the checker reports the row.
             rows[row_id] = dict(zip(key_columns + columns, map(encode_value, values)))
+            if is_inverted:
+                rows[row_id] = {column: invert_cell(row_id, column, text) for column, text in rows[row_id].items()}
     return rows
 
 
@@ -209,7 +229,7 @@ def generate_statement(generator: random.Random, rows: dict, token: str) -> tupl
 
 
 def execute_typed_statement(
-    connection: sqlite3.Connection, generator: random.Random, rows: dict, token: str
+    connection: sqlite3.Connection, generator: random.Random, rows: dict, token: str, is_inverted: bool
 ) -> tuple[dict, list[dict], list[list[str]]]:
     """Run one statement on `rows`. Return the new rows, the edits including cascades, and any anomalies."""
     sql, parameters, inserted_row_id = generate_statement(generator, rows, token)
@@ -224,7 +244,7 @@ def execute_typed_statement(
         connection.execute("ROLLBACK TO attempt")
         connection.execute("RELEASE attempt")
         row_count = 0
-    new_rows, edits, anomalies = read_typed_rows(connection), [], []
+    new_rows, edits, anomalies = read_typed_rows(connection, is_inverted), [], []
     if row_count not in (0, 1) or (row_count == 0 and new_rows != rows):
         anomalies.append(["UPDATE_COUNT", f"{token}: row_count={row_count} for {sql} {parameters}"])
     if added := compute_violations(new_rows) - compute_violations(rows):
