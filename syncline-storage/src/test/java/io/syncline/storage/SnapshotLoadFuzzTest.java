@@ -8,6 +8,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.page.ReplacementTransaction;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.StorageException;
@@ -210,7 +211,8 @@ class SnapshotLoadFuzzTest {
       // Only a save to the table that has the local triggers aborts the staged load.
       assertThat(client.hasSeenStagedCommit)
           .as("loaded without the SQL fallback")
-          .isEqualTo(!hasLocalTriggers || !savedTables.contains("asset") || client.saves.isEmpty());
+          .isEqualTo(
+              !hasLocalTriggers || !savedTables.contains("asset") || !client.hasSavedAfterStart);
       client.rowidsByKey.forEach(
           (key, rowid) ->
               assertThat(
@@ -225,6 +227,7 @@ class SnapshotLoadFuzzTest {
     final List<Save> saves = new ArrayList<>();
     final Map<String, Long> rowidsByKey = new HashMap<>();
     boolean hasSeenStagedCommit;
+    boolean hasSavedAfterStart;
     private final int saveInterval = 1 + random.nextInt(12);
     private final Database database;
     private long monotonicNanos;
@@ -255,6 +258,7 @@ class SnapshotLoadFuzzTest {
       String draftSql = "INSERT INTO local_draft VALUES (zeroblob(" + random.nextInt(9000) + "))";
       database.executeScript(draftSql);
 
+      hasSavedAfterStart |= !isLoaderAwaitingFirstLock();
       saves.add(new Save(fleet.getEpochMillis(), sql + "; " + draftSql));
       String key = "new" + fleet.getEpochMillis();
       if (savedTables.contains("asset")) { // The other tables have no hidden rowid.
@@ -285,6 +289,22 @@ class SnapshotLoadFuzzTest {
     public void close() {
       database.close();
     }
+  }
+
+  /** A save at this point precedes the state of the replica from which the load starts. */
+  private static boolean isLoaderAwaitingFirstLock() {
+    List<String> methodNames =
+        StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames
+                        .map(frame -> frame.getClassName() + "." + frame.getMethodName())
+                        .toList());
+    return methodNames.contains(ReplacementTransaction.Start.class.getName() + ".<init>")
+        && methodNames.stream()
+            .anyMatch(
+                name ->
+                    name.endsWith(".WriteLock.<init>") || name.endsWith(".WriteLock.acquireLock"));
   }
 
   private String createTransaction() {

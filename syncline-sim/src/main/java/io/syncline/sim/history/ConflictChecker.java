@@ -181,7 +181,8 @@ final class ConflictChecker {
         .getReplica()
         .getDatabase()
         .queryFirst(
-            "SELECT kind FROM _syncline_conflict WHERE (table_id, column_id, clock) = (?, ?, ?)",
+            // A tracked entry without a winner only replaces a collected clock, and is not listed.
+            "SELECT kind FROM _syncline_conflict WHERE (table_id, column_id, clock) = (?, ?, ?) AND (kind != 'tracked' OR winner_clock NOT NULL)",
             row -> row.getString(0),
             table.getId(),
             column.id(),
