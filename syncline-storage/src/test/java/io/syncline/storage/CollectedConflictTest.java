@@ -15,6 +15,7 @@ import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.conflict.Completeness;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.DeliveryTimes;
+import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
@@ -298,6 +299,31 @@ class CollectedConflictTest {
     mergeBatches(ana, batch);
 
     assertThat(listKinds()).containsExactly("'undetermined'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsWriteAsUndeterminedThatARestoredBackupSealsAgain(boolean isWriteAfterBackup) {
+    Path backupFile = directory.resolve("backup.db");
+    DatabaseFiles.copyPages(ana.getDatabase(), backupFile);
+    fleet.executeSql(ana, "UPDATE job SET state = 'paid' WHERE id = 1 AND " + isWriteAfterBackup);
+    Batch original = deliverAndCollect();
+    Batch winner = fleet.commitBatch(ben, UPDATE_SQL);
+    fleet.advanceClock(DAY_MILLIS);
+
+    try (Replica restored = Replica.open(backupFile, fleet)) {
+      new RestoredEdits(restored.getDatabase())
+          .recordEdits(restored.getOutbox(), fleet.getEpochMillis());
+      mergeBatches(restored, original);
+      fleet.commitBatch(restored, "DELETE FROM job WHERE id = 2");
+      mergeBatches(restored, winner);
+
+      assertThat(
+              queryRows(
+                  restored,
+                  "SELECT kind FROM syncline_conflicts WHERE winner_site_id = " + ben.getSiteId()))
+          .containsExactly("'undetermined'");
+    }
   }
 
   @Test

@@ -144,7 +144,10 @@ public final class DeliveryTimes {
     }
     long sealDelayMillis = findSealMillis(writeTime) - editTime.getEpochMillis();
     if (sealDelayMillis > 0) { // The two times come from different clocks.
-      return sealDelayMillis > Clock.MAX_SKEW_MILLIS ? Reception.NOT_RECEIVED : Reception.UNKNOWN;
+      return sealDelayMillis > Clock.MAX_SKEW_MILLIS
+              && !new RestoredEdits(database).mayBeSealedByCopy(writeTime)
+          ? Reception.NOT_RECEIVED
+          : Reception.UNKNOWN;
     }
     long historyMillis = metadata.getLong(HISTORY_MILLIS);
     long deliveryMillis =

@@ -63,8 +63,20 @@ public final class RestoredEdits {
    * later edit at {@code editTime}.
    */
   boolean isExportedBefore(Timestamp writeTime, Timestamp editTime) {
-    return editTime.siteId() == writeTime.siteId()
-        && writeTime.clock() <= metadata.getLong(MAX_EXPORTED_CLOCK)
+    return editTime.siteId() == writeTime.siteId() && isExported(writeTime);
+  }
+
+  /**
+   * Returns whether another file can have sealed the write at {@code writeTime} before this one.
+   */
+  boolean mayBeSealedByCopy(Timestamp writeTime) {
+    return isExported(writeTime)
+        || writeTime.getEpochMillis()
+            <= Math.max(metadata.getLong(LAST_EDIT_MILLIS), metadata.getLong(RESTORE_MILLIS));
+  }
+
+  private boolean isExported(Timestamp writeTime) {
+    return writeTime.clock() <= metadata.getLong(MAX_EXPORTED_CLOCK)
         && writeTime.clock() >= metadata.getLong(MIN_EXPORTED_CLOCK);
   }
 
