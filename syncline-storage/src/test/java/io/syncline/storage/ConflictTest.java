@@ -10,6 +10,7 @@ import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -264,6 +265,65 @@ class ConflictTest {
           .hasSize(expectedCount)
           .allMatch("'split','duplicate_rows',NULL"::equals);
     }
+  }
+
+  @Test
+  void listsDuplicateRowsWhoseFirstReplacementIsDeleted() {
+    String insertSql = "INSERT INTO split(job_id, cents) VALUES (1, 5)";
+    fleet.commitBatch(ana, "DELETE FROM split; " + insertSql);
+    List<Batch> batches = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      fleet.advanceClock(600_000);
+      batches.add(fleet.commitBatch(ben, "DELETE FROM split"));
+      batches.add(fleet.commitBatch(ben, insertSql));
+    }
+
+    mergeBatches(ana, batches.toArray(Batch[]::new));
+
+    assertThat(listConflicts(ana)).hasSize(2).allMatch(entry -> entry.contains("duplicate_rows"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsNoDuplicateRowsForInsertsOfExistingKeys(boolean isDeleteSealed) {
+    mergeBatches(
+        ben,
+        fleet.commitBatch(
+            ana, "INSERT INTO split(id, job_id, cents) VALUES (12, 1, 0), (13, 1, 0)"));
+    List<Batch> batches = new ArrayList<>();
+    for (Replica replica : List.of(ana, ben)) {
+      fleet.executeSql(replica, "DELETE FROM split WHERE id = 1");
+      if (isDeleteSealed) {
+        batches.add(sealBatch(replica));
+      }
+      batches.add(
+          fleet.commitBatch(
+              replica,
+              "REPLACE INTO split(id, job_id, cents) VALUES (10 + "
+                  + replica.getSiteId()
+                  + ", 1, 5)"));
+    }
+
+    mergeBatches(ana, batches.toArray(Batch[]::new));
+
+    assertThat(listConflicts(ana)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE job DROP note|ALTER TABLE job ADD note|job.note (dropped)",
+        "DROP TABLE split; DROP TABLE job|ALTER TABLE stock RENAME TO Job|job (dropped).note"
+      })
+  void marksDroppedNameThatIsReused(String dropSql, String reuseSql, String expectedName) {
+    runConcurrently("UPDATE job SET note = 'a'", "UPDATE job SET note = 'b' WHERE id = 1");
+    fleet.publishMigration(dropSql);
+    fleet.publishMigration(reuseSql);
+    fleet.applyMigrations(ana);
+
+    assertThat(queryRows(ana, "SELECT table_name || '.' || column_name FROM syncline_conflicts"))
+        .containsExactly("'" + expectedName + "'");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.syncline.storage.conflict;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
@@ -199,9 +200,18 @@ public final class ConcurrentDeletes {
   /** Removes the {@code deleteClocks} that an INSERT of {@code row} by {@code authorId} follows. */
   private static void removeReplacements(
       RowState row, int authorId, NavigableSet<Long> deleteClocks) {
-    Timestamp time = row.insertTime();
-    if (time != null && time.siteId() == authorId && row.isVisible()) {
+    Timestamp time = row.isVisible() ? row.insertTime() : row.deletedRow().rowTime();
+    if (time != null && time.siteId() == authorId && !isInsertOfExistingRow(row)) {
       deleteClocks.subSet(time.clock() - MAX_INSERT_DELAY_CLOCKS, time.clock()).clear();
     }
+  }
+
+  private static boolean isInsertOfExistingRow(RowState row) {
+    return row.cells().stream()
+        .anyMatch(
+            cell ->
+                cell.timestamp().equals(row.insertTime())
+                    && !cell.replacedTime().equals(ReplacedTime.UNKNOWN)
+                    && !ReplacedTime.isMissingRow(cell.replacedTime()));
   }
 }

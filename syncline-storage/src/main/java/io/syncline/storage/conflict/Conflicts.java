@@ -38,6 +38,9 @@ public final class Conflicts {
 
   private static final String TABLE = "_syncline_conflict";
 
+  /** Marks a dropped table or column whose name a live one has. */
+  private static final String DROPPED_SUFFIX = " (dropped)";
+
   private final Database database;
 
   public Conflicts(Database database) {
@@ -145,7 +148,9 @@ public final class Conflicts {
           WHERE table_id = ?1 AND column_id = ?2 AND (table_name, column_name) IS NOT (?3, ?4)""",
           ids[0],
           ids[1],
-          table.getName(),
+          table.isDropped() && catalog.findLiveTable(table.getName()).isPresent()
+              ? table.getName() + DROPPED_SUFFIX
+              : table.getName(),
           findColumnName(table, ids[1]));
     }
     catalog.getLiveTables().stream().filter(Table::hasChangedKey).forEach(this::updateKeys);
@@ -306,6 +311,9 @@ public final class Conflicts {
                         && (isNameInUse || lineage.isExactCopy(column.id())))
             .map(Column::name)
             .toList();
+    if (successorNames.isEmpty() && isNameInUse && table.getColumn(columnId).isDropped()) {
+      return name + DROPPED_SUFFIX;
+    }
     return successorNames.isEmpty() || successorNames.contains(name) ? name : successorNames.get(0);
   }
 

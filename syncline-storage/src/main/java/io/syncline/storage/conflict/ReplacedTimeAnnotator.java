@@ -98,11 +98,9 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     }
     rememberedRowCount += rows.size();
     long[] insertClocks =
-        rows.stream()
-            .filter(RowState::isVisible)
-            .mapToLong(row -> Objects.requireNonNull(row.insertTime()).clock())
-            .sorted()
-            .toArray();
+        rows.stream().anyMatch(row -> row.deleteTime() != null)
+            ? listInsertClocks(table, rows)
+            : new long[0];
     RowClocks.Cursor storedClocks = new RowClocks(database).openCursor(table);
     RowClocks.Cursor cursor = clocks.openCursor(table, database);
     for (int index = 0; index < rows.size(); index++) {
@@ -128,6 +126,21 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
       cursor.putClock(SeenRows.addEdits(seen, row), false);
     }
     cursor.finish();
+  }
+
+  /** Returns the sorted clocks of the INSERTs, except those of rows that certainly existed. */
+  private long[] listInsertClocks(Table table, List<RowState> rows) {
+    RowClocks.Cursor cursor = new RowClocks(database).openCursor(table);
+    return rows.stream()
+        .filter(RowState::isVisible)
+        .filter(
+            row -> {
+              RowState clock = cursor.findClock(row.key());
+              return clock == null || !clock.isVisible();
+            })
+        .mapToLong(row -> Objects.requireNonNull(row.insertTime()).clock())
+        .sorted()
+        .toArray();
   }
 
   /** Removes the edits that {@code row} is folded from. A later one belongs to the next chunk. */
