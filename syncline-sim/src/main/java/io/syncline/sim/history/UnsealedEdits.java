@@ -1,14 +1,21 @@
 package io.syncline.sim.history;
 
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.Replica;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The audited edits in one replica's outbox, and the bounds that their timestamps must keep. */
 final class UnsealedEdits {
@@ -34,9 +42,14 @@ final class UnsealedEdits {
    *
    * @param changeMillis for a repair, the wall time of the last statement that changed its row, or
    *     0
+   * @param maxRepairClock for a repair, the bound that the last write attempt on its row sets
    */
   private record AuditedEdit(
-      Edit edit, SeenClocks seenClocks, long wallMillis, OptionalLong changeMillis) {}
+      Edit edit,
+      SeenClocks seenClocks,
+      long wallMillis,
+      OptionalLong changeMillis,
+      long maxRepairClock) {}
 
   UnsealedEdits(PublishedSchema schema) {
     this.schema = schema;
@@ -74,7 +87,11 @@ final class UnsealedEdits {
             editsBySequence.put(
                 sequence,
                 new AuditedEdit(
-                    edit, seenClocks, findWallMillis(sequence), findChangeMillis(sequence, edit))));
+                    edit,
+                    seenClocks,
+                    findWallMillis(sequence),
+                    findChangeMillis(sequence, edit),
+                    computeMaxRepairClock(replica, sequence, edit))));
     unauditedEffects.clear();
     return true;
   }
@@ -135,6 +152,14 @@ final class UnsealedEdits {
                 + 1,
             hadClockError ? 0 : getMinWallClock(audited));
     long maximumClock = Math.max(Math.max(previousClock, seen.receivedClock()) + 1, wallClock);
+    if (!hadClockError) {
+      maximumClock =
+          Math.min(
+              maximumClock,
+              Math.max(
+                  audited.maxRepairClock(),
+                  roundUpClock(Math.max(rowClock, seen.receivedClock()))));
+    }
     if (edit.time().clock() < minimumClock || edit.time().clock() > maximumClock) {
       throw new PropertyViolationException(
           Text.format(
@@ -160,6 +185,71 @@ final class UnsealedEdits {
                         effect.after().rows().get(edit.rowId())))
             .mapToLong(StatementEffect::wallMillis)
             .reduce(0, (earlier, later) -> later));
+  }
+
+  /** Later statements that do not touch the row of a repair must not advance its timestamp. */
+  private long computeMaxRepairClock(Replica replica, long sequence, Edit edit) {
+    long lastSequence = unauditedEffects.get(unauditedEffects.size() - 1).lastSequence();
+    long startSequence =
+        sequence <= lastSequence ? 0 : findLastStartSequence(replica, edit.rowId(), lastSequence);
+    if (startSequence == 0) {
+      return Long.MAX_VALUE;
+    }
+    StatementEffect statement =
+        unauditedEffects.stream()
+            .filter(effect -> effect.lastSequence() >= startSequence)
+            .findFirst()
+            .orElseThrow();
+    return roundUpClock(
+        editsBySequence.headMap(statement.lastSequence(), true).values().stream()
+            .mapToLong(earlier -> earlier.edit().time().clock())
+            .reduce(Timestamp.toClock(statement.wallMillis()), Math::max));
+  }
+
+  /**
+   * Returns the sequence of the last start record of {@code rowId} up to {@code maxSequence}, or 0
+   * if each start of that row has its end record.
+   */
+  private long findLastStartSequence(Replica replica, RowId rowId, long maxSequence) {
+    Catalog catalog = replica.getSchema().getCatalog();
+    String sql =
+        Text.format(
+            "SELECT sequence, operation, %s FROM %s WHERE %s >= %d AND sequence <= ? ORDER BY sequence DESC",
+            OutboxSql.listSlots(RecordKind.SLOT_COUNT),
+            OutboxSql.TABLE,
+            RecordKind.KIND_SQL,
+            RecordKind.INSERT_START.code);
+    long startSequence = 0;
+    int unfinishedCount = 0;
+    try (Statement records = replica.getDatabase().prepare(sql)) {
+      records.bindAll(maxSequence);
+      while (records.step()) {
+        Table table = catalog.getTable(RecordKind.getId(records.getLong(1)));
+        boolean isStart = RecordKind.fromOperation(records.getLong(1)).isStart();
+        int keyIndex = isStart ? 3 : 2;
+        List<Value> key =
+            IntStream.range(keyIndex, keyIndex + table.getKeyColumns().size())
+                .mapToObj(records::getValue)
+                .toList();
+        if (!table.isDropped()
+            && !key.contains(Value.NULL)
+            && EditConverter.convertEdit(
+                    RowState.ofDelete(RowKey.of(table, key), Timestamp.ZERO),
+                    table,
+                    schema.getVersion(catalog.getVersion()))
+                .rowId()
+                .equals(rowId)) {
+          startSequence = Math.max(startSequence, isStart ? records.getLong(0) : 0);
+          unfinishedCount += isStart ? 1 : -1;
+        }
+      }
+    }
+    return unfinishedCount > 0 ? startSequence : 0;
+  }
+
+  /** Returns the greatest clock in the millisecond of the successor of {@code clock}. */
+  private static long roundUpClock(long clock) {
+    return Timestamp.toClock(Timestamp.toEpochMillis(clock + 1) + 1) - 1;
   }
 
   /** A repair follows all statements, and is no later than the last one that reached the outbox. */

@@ -33,6 +33,14 @@ class GeneratedHistoryTest {
     assertThat(unreachedCounters).isEmpty();
   }
 
+  /** In seed 12 a trigger skips an end record, and a later transaction writes another row. */
+  @Test
+  void datesRepairByItsOwnStatement(@TempDir Path directory) {
+    assertThat(
+            new HistoryTester(directory).runHistory(History.generateHistory(12), new HistoryLog()))
+        .isEmpty();
+  }
+
   @Test
   void generatesIdenticalInputForSameSeed() {
     assertThat(History.generateHistory(7)).isEqualTo(History.generateHistory(7));

@@ -44,6 +44,21 @@ class RepairTimeTest extends RestampingTestBase {
   }
 
   @Test
+  @ExpectedFailure("cap7")
+  void keepsTimeOfStatementThatChangesSignOfZeroKey() {
+    site.migrate("CREATE TABLE gauge(id NOT NULL PRIMARY KEY, state)");
+    site.execute("INSERT INTO gauge VALUES (-0.0, 1)");
+    long expectedMillis = clock.getTrueMillis();
+    site.execute("UPDATE gauge SET id = 0.0, state = 2");
+    commitEditAfter(HOUR);
+
+    assertThat(readReconciledClocks())
+        .map(Timestamp::toEpochMillis)
+        .filteredOn(millis -> millis > expectedMillis)
+        .hasSize(1);
+  }
+
+  @Test
   void removesClockErrorOfStatement() {
     clock.setError(2 * HOUR);
     long expectedMillis = executeWithoutEndRecords(INSERT_SQL);

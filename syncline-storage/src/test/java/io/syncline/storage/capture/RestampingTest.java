@@ -93,6 +93,21 @@ class RestampingTest extends RestampingTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void countsDisputedRefusalAfterRebootUnlessUptimeRefutesIt(int errorHours) {
+    sealEdits();
+    clock.advanceTime(12 * HOUR);
+    clock.setError(errorHours * HOUR);
+    commitEdit();
+    outbox.recordProvisionalRefusal(2 * HOUR, Kind.REFUSAL, readDepotClock());
+    clock.advanceTime(12 * HOUR);
+    clock.setError(0);
+    clock.rebootMachine();
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 0", "3, 30", "120, 120"})
   void movesEditsByTheErrorThatLaterSlewingCanHaveRemoved(int syncDelayHours, int maxErrorMinutes) {
     sealEdits();
