@@ -10,8 +10,8 @@
 and inserting one would renumber the outbox. So it is still appended, with a marker, and `RepairStamper` dates it by its row's last record.
 
 **Open.** If the site writes that row again before its next sync, the repair gets the time of that write. An earlier time would
-put one row's edits out of order, from which a seal derives the replaced times.
+put one row's edits out of order, from which a seal derives the replaced times. An UPDATE of a key from -0.0 to 0.0 leaves no unfinished record, so its repair still gets the time of the last edit.
 
 **Cost.** One more outbox row per repair. A reader remembers up to 50,000 rows; older ones get the time of the last edit.
 
-**Tests.** `repro/clients/reconciled_write_redated.py`, `repro/clients/reconciled_insert_redated.py`, `OutboxTest`, and `RepairTimeTest`, which has the expected failure.
+**Tests.** `repro/clients/reconciled_write_redated.py`, `repro/clients/reconciled_insert_redated.py`, `OutboxTest`, and `RepairTimeTest`, which has the expected failures. The generated histories check the upper bound of each repair that follows an unfinished record.
