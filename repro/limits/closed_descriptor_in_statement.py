@@ -12,12 +12,12 @@ from fleet import Fleet, PromiseViolation, SetupError, get_class_path, run_scena
 from history.support import JOB_SCHEMA_SQL
 
 
-def read_files_in_statement(fleet: Fleet, is_control: bool) -> None:
+def read_files_in_statement(fleet: Fleet, is_control: bool, byte_count: int = 20_000_000) -> None:
     fleet.start_headquarters(JOB_SCHEMA_SQL)
     fleet.add_devices("a")
     file_names = [] if is_control else ["data.db-shm"]
     source_file = Path(__file__).parent / "support/ReadFilesInStatement.java"
-    command = ["java", "-cp", get_class_path(), source_file, fleet.root / "a", *file_names]
+    command = ["java", "-cp", get_class_path(), source_file, fleet.root / "a", str(byte_count), *file_names]
     confirmed_keys = []
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as application:
         if application.stdout.readline() != "ready\n":
@@ -33,4 +33,5 @@ def read_files_in_statement(fleet: Fleet, is_control: bool) -> None:
     fleet.check_all_devices("SELECT id FROM job WHERE id > 2 ORDER BY id", confirmed_keys)
 
 
-run_scenario(read_files_in_statement)
+if __name__ == "__main__":
+    run_scenario(read_files_in_statement)

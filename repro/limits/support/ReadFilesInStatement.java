@@ -9,7 +9,7 @@ import org.sqlite.Function;
 
 /**
  * Reads the site's files that the arguments name while a statement runs. At the end of input, that
- * statement writes more than SQLite's page cache holds.
+ * statement writes a BLOB. Arguments: the site's directory, the BLOB's byte count, file names.
  */
 public class ReadFilesInStatement {
   public static void main(String[] arguments) throws Exception {
@@ -22,7 +22,7 @@ public class ReadFilesInStatement {
             @Override
             protected void xFunc() throws SQLException {
               try {
-                for (int index = 1; index < arguments.length; index++) {
+                for (int index = 2; index < arguments.length; index++) {
                   Files.readAllBytes(Path.of(arguments[0], arguments[index]));
                 }
                 System.out.println("ready");
@@ -30,7 +30,7 @@ public class ReadFilesInStatement {
               } catch (IOException e) {
                 throw new SQLException(e);
               }
-              result(20_000_000);
+              result(Integer.parseInt(arguments[1]));
             }
           });
       statement.execute("CREATE TABLE local_photo(content)");

@@ -67,6 +67,8 @@ final class SynclineConnection extends JDBC4Connection {
     guard = new StatementGuard(this, transactions::recordOtherDatabase);
     isInitialized = true;
     getDatabase()._exec(Database.ENABLE_FULL_FSYNC_SQL);
+    // No lock check precedes a spill to the WAL, so keep up to 64 MiB of pages until the commit.
+    getDatabase()._exec("PRAGMA main.cache_spill = -65536");
     SqlClock.installClock(this, site.getClock());
   }
 
