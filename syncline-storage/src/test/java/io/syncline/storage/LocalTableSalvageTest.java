@@ -89,6 +89,31 @@ class LocalTableSalvageTest {
     assertThat(salvagePreviousFile()).anyMatch(loss -> loss.contains("local_draft"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsCounterOfTableThatNeedsApplicationCode(boolean isPlainDatabase)
+      throws IOException, SQLException {
+    String definition = "(id INTEGER PRIMARY KEY AUTOINCREMENT, body TEXT UNIQUE COLLATE hashed)";
+    List<String> losses;
+    if (isPlainDatabase) {
+      Database.createWithRollbackJournal(previousFile).close();
+      createDraftTable(definition);
+      losses = PlainDatabaseTransfer.copyObjects(previousFile, successor);
+    } else {
+      createCorruptFile(definition);
+      losses = salvagePreviousFile();
+    }
+
+    assertThat(losses).noneMatch(loss -> loss.contains("local_"));
+    assertThat(
+            successor
+                .getDatabase()
+                .queryList(
+                    "SELECT seq FROM sqlite_sequence WHERE name = 'local_draft'",
+                    row -> row.getLong(0)))
+        .containsExactly(5000L);
+  }
+
   @Test
   @ExpectedFailure("file43")
   void keepsIndexOfReplicatedTableThatNeedsApplicationCode() throws IOException, SQLException {
@@ -99,6 +124,12 @@ class LocalTableSalvageTest {
   /** Returns the result of {@link #readContent} before the damage. */
   private String createCorruptFile(String definition) throws IOException, SQLException {
     DatabaseFiles.copyPages(successor.getDatabase(), previousFile);
+    String content = createDraftTable(definition);
+    damageRootPage("job");
+    return content;
+  }
+
+  private String createDraftTable(String definition) throws SQLException {
     String content;
     try (Database database = openAsApplication(previousFile)) {
       database.executeScript("CREATE TABLE local_draft" + definition);
@@ -111,7 +142,6 @@ class LocalTableSalvageTest {
       content = readContent(database);
       database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)");
     }
-    damageRootPage("job");
     return content;
   }
 

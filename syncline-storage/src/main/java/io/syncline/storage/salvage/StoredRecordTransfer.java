@@ -90,7 +90,9 @@ final class StoredRecordTransfer {
     checkCondition(target.queryLong("PRAGMA foreign_keys") == 0, "foreign_keys=1");
     List<SchemaObject> triggers =
         SchemaRows.removeTriggers(target, trigger -> trigger.belongsTo(tableName));
-    table.drop(target);
+    long keyCounter =
+        table.parseSql().containsSequence("AUTOINCREMENT") ? readKeyCounter(target, tableName) : 0;
+    table.drop(target); // This also deletes its row of sqlite_sequence.
     String name = SqlText.quoteIdentifier(tableName);
     SchemaObject.readAll(source).stream()
         .filter(object -> object.belongsTo(tableName) && !object.isTrigger())
@@ -100,6 +102,10 @@ final class StoredRecordTransfer {
                     target, () -> target.executeScript(object.sql()), Set.of()));
     ApplicationStubs.runWithStubs(
         target, () -> insertRecords(target, name), findDescendingCollations(target, tableName));
+    if (keyCounter > 0 && keyCounter > readKeyCounter(target, tableName)) {
+      target.execute("DELETE FROM main.sqlite_sequence WHERE name = ?", tableName);
+      target.execute("INSERT INTO main.sqlite_sequence VALUES (?, ?)", tableName, keyCounter);
+    }
     // Without an index or an INTEGER PRIMARY KEY, the optimization assigns new rowids.
     ReadableRows.findRowidName(target, tableName)
         .map(
@@ -115,6 +121,10 @@ final class StoredRecordTransfer {
         .ifPresent(unused -> report.addLoss("the rowids of " + tableName));
 
     SchemaRows.declareObjects(target, triggers);
+  }
+
+  private static long readKeyCounter(Database database, String tableName) {
+    return database.queryLong("SELECT seq FROM main.sqlite_sequence WHERE name = ?", tableName);
   }
 
   private static void insertRecords(Database target, String quotedName) {
