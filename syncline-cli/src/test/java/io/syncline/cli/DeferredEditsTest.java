@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +68,37 @@ class DeferredEditsTest {
         "status advises an export", () -> readWarnings(HEADQUARTERS).contains("cannot send"));
     fleet.syncDevices("ana");
     assertThat(fleet.queryValue("ana", "SELECT state FROM job WHERE id = 1")).isEqualTo("new");
+  }
+
+  @Test
+  void exportsConfirmedEditsThatRestoredSiteLacks() throws IOException {
+    commitAndAwaitReceipt("INSERT INTO job VALUES (2, 'before backup')");
+    fleet.runCommand("backup", HEADQUARTERS, backupFile);
+    fleet.publishMigration(ADD_NOTE_SQL);
+    commitAndAwaitReceipt("UPDATE job SET note = 'with receipt' WHERE id = 1");
+    fleet.killNode(HEADQUARTERS);
+    fleet.runCommand("sql", HEADQUARTERS, "UPDATE job SET note = 'unsealed' WHERE id = 2");
+    fleet.runCommand("restore", HEADQUARTERS, backupFile);
+    Path script = root.resolve("unsent.sql");
+    String replacedName = HEADQUARTERS + "/replaced-1";
+
+    fleet.runCommand("export", replacedName, script.toString());
+
+    assertThat(script)
+        .content()
+        .contains("with receipt", "unsealed")
+        .doesNotContain("before backup");
+    Files.delete(script);
+    Files.move(root.resolve(replacedName), root.resolve("moved"));
+    fleet.tryCommand("export", "moved", script.toString());
+    assertThat(script).doesNotExist();
+  }
+
+  private void commitAndAwaitReceipt(String sql) {
+    fleet.runCommand("sql", HEADQUARTERS, sql);
+    TestFleet.waitUntil(
+        "pending_edit_count=0",
+        () -> fleet.readReport("status", HEADQUARTERS).required("pending_edit_count").asInt() == 0);
   }
 
   @ParameterizedTest

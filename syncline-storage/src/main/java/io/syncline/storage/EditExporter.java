@@ -1,6 +1,7 @@
 package io.syncline.storage;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.Chunk;
 import io.syncline.core.batch.Section;
 import io.syncline.core.row.Cell;
@@ -14,6 +15,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.row.TableRows;
@@ -33,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -86,6 +89,38 @@ public final class EditExporter {
    */
   public static long exportEdits(
       Replica replica, boolean includesUnreplicated, PrintWriter output) {
+    SealedBatches sealed = replica.getSealedBatches();
+    return exportBatchesAndOutbox(
+        replica,
+        consumer ->
+            sealed.forEachUnconfirmedBatch(
+                includesUnreplicated ? sealed.getReplicatedSequence() : Long.MAX_VALUE, consumer),
+        output);
+  }
+
+  /**
+   * Like {@link #exportEdits}, for a file that a restore has replaced. Adds the batches that {@code
+   * restored} lacks although they have a receipt, because the restore can have lost that log.
+   */
+  public static long exportDeferredEdits(
+      Replica replaced, Replica restored, boolean includesUnreplicated, PrintWriter output) {
+    SealedBatches sealed = replaced.getSealedBatches();
+    long afterSequence =
+        Math.min(
+            includesUnreplicated ? sealed.getReplicatedSequence() : Long.MAX_VALUE,
+            new AppliedBatches(restored.getDatabase())
+                    .selectUnapplied(
+                        sealed.listMissing(restored.getAppliedVector(), 0, Integer.MAX_VALUE))
+                    .stream()
+                    .mapToLong(batch -> batch.header().sequence() - 1)
+                    .min()
+                    .orElse(Long.MAX_VALUE));
+    return exportBatchesAndOutbox(
+        replaced, consumer -> sealed.forEachUnconfirmedBatch(afterSequence, consumer), output);
+  }
+
+  private static long exportBatchesAndOutbox(
+      Replica replica, Consumer<Consumer<Batch>> batchSource, PrintWriter output) {
     Database database = replica.getDatabase();
     checkSealable(replica);
     if (!replica.getOutbox().isEmpty()) {
@@ -93,7 +128,7 @@ public final class EditExporter {
           () -> replica.getOutbox().reconcileRows(replica.getSchema().getCatalog()));
     }
     return database.callInSnapshot(
-        () -> new EditExporter(replica, output).writeScript(includesUnreplicated));
+        () -> new EditExporter(replica, output).writeScript(batchSource));
   }
 
   private static void checkSealable(Replica replica) {
@@ -104,7 +139,7 @@ public final class EditExporter {
     }
   }
 
-  private long writeScript(boolean includesUnreplicated) {
+  private long writeScript(Consumer<Consumer<Batch>> batchSource) {
     output.print(
         Text.format(
             """
@@ -116,10 +151,7 @@ public final class EditExporter {
     // The edits include the effects of every trigger and foreign key action that ran for their
     // author.
     output.print("PRAGMA foreign_keys = OFF;\nBEGIN IMMEDIATE;\n" + SKIP_TRIGGERS_SQL + ";\n");
-    SealedBatches sealed = replica.getSealedBatches();
-    long afterSequence = includesUnreplicated ? sealed.getReplicatedSequence() : Long.MAX_VALUE;
-    sealed.forEachUnconfirmedBatch(
-        afterSequence,
+    batchSource.accept(
         batch -> {
           editCount += batch.header().editCount();
           batch.forEachChunk(this::writeChunk);

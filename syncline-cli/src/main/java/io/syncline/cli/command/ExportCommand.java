@@ -4,8 +4,10 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.core.SynclineException;
+import io.syncline.core.util.Text;
 import io.syncline.storage.EditExporter;
 import io.syncline.storage.Replica;
+import io.syncline.storage.salvage.DeferredEdits;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
@@ -62,9 +64,29 @@ final class ExportCommand extends BaseCommand {
     return ExitCode.DONE;
   }
 
+  private long exportDeferredEdits(Replica replaced, PrintWriter output) throws IOException {
+    Path siteDirectory = directory.resolve("..").toRealPath();
+    Path databaseFile = siteDirectory.resolve("data.db");
+    if (Files.isRegularFile(databaseFile)) {
+      try (Replica restored =
+          Site.openReplicaOnly(siteDirectory, databaseFile, getContext().clock())) {
+        if (restored.getSiteId() == replaced.getSiteId()) {
+          return EditExporter.exportDeferredEdits(replaced, restored, includesUnreplicated, output);
+        }
+      }
+    }
+    throw new SynclineException(
+        Text.format(
+            "%s has deferred edits, and its parent directory is not their site; move it back, or delete %s and export with --unreplicated",
+            directory, directory.resolve(DeferredEdits.MARKER_NAME)));
+  }
+
   private void writeScript(Replica replica, OutputStream stream) throws IOException {
     PrintWriter output = new PrintWriter(stream, false, StandardCharsets.UTF_8);
-    editCount = EditExporter.exportEdits(replica, includesUnreplicated, output);
+    editCount =
+        Files.exists(directory.resolve(DeferredEdits.MARKER_NAME))
+            ? exportDeferredEdits(replica, output)
+            : EditExporter.exportEdits(replica, includesUnreplicated, output);
     if (output.checkError()) {
       throw new IOException("a write failed; check the free disk space");
     }
