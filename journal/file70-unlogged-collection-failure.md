@@ -4,4 +4,4 @@
 - **Symptom:** Old row clocks would stay without a message.
 - **Cause:** Nothing read the result of the future.
 - **Fix:** The first of consecutive failures is logged.
-- **Test:** None.
+- **Test:** `CollectionFailureTest`.
