@@ -3,6 +3,7 @@ package io.syncline.sync.join;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.NonBlockingJoin;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.SkippedEntries;
 import io.syncline.storage.collection.SnapshotRecovery;
 import io.syncline.storage.collection.StaleSnapshotException;
@@ -11,6 +12,7 @@ import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.ReplacementNeededException;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.control.SnapshotExchange;
@@ -342,20 +344,29 @@ public final class SnapshotCatchUp {
             file, replica.getDatabase(), replica.getOutbox(), replica.getSchema().getCatalog());
         return Optional.of(replica.mergeSnapshot(file));
       }
-      return replaceContents(replica, file, canDecline, clockCheck);
+      return replaceContents(replica, file, canDecline, isLastAttempt, clockCheck);
     }
   }
 
-  /** This site can have the only copy of an entry, so it removes only what its log merges again. */
+  /**
+   * Readers miss a removed entry until the log has merged it again, so the log or a newer snapshot
+   * is preferred unless {@code isLastAttempt}. This site can have the only copy of an entry, so it
+   * never removes one that its log lacks.
+   */
   private Optional<MergeResult> replaceContents(
-      Replica replica, Path file, boolean canDecline, Runnable clockCheck) {
+      Replica replica, Path file, boolean canDecline, boolean isLastAttempt, Runnable clockCheck) {
+    if (canDecline && mayLackReceivedBatch(file, replica)) {
+      LOGGER.info(
+          "cannot catch up from a snapshot: it may lack batches that this site has applied");
+      return Optional.empty();
+    }
     try (StreamLog log = services.getSite().openLog()) {
       return Optional.of(
           replica.rebuildFromSnapshot(
               file,
               clockCheck,
               removed -> {
-                if (!log.containsInterval(removed)) {
+                if (!isLastAttempt || !log.containsInterval(removed)) {
                   throw new StaleSnapshotException(removed);
                 }
               }));
@@ -365,6 +376,15 @@ public final class SnapshotCatchUp {
       }
       LOGGER.info("cannot catch up from a snapshot: {}", e.getMessage());
       return Optional.empty();
+    }
+  }
+
+  /** Unlike a comparison of the vectors, this also finds a batch that the snapshot only holds. */
+  private static boolean mayLackReceivedBatch(Path snapshotFile, Replica replica) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      return new AppliedBatches(replica.getDatabase())
+          .findSitesMissingFrom(snapshot).stream()
+              .anyMatch(siteId -> siteId != replica.getSiteId());
     }
   }
 
