@@ -4,6 +4,7 @@ import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.EditStamper;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
+import io.syncline.storage.capture.RecordKind;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,23 +29,39 @@ final class RepairStamper {
 
   private record RowId(int tableId, RowKey key) {}
 
-  private record LastRecord(long startSequence, long wallMillis, long precedingClock) {}
+  /**
+   * A row's last unfinished start.
+   *
+   * @param startClock the greatest clock before the start
+   * @param editClock the greatest of that and the clocks of the row's later edits
+   * @param columnMask the union of {@link RepairStamper#toColumnMask} of those edits
+   */
+  private record LastRecord(
+      long startSequence, long wallMillis, long startClock, long editClock, long columnMask) {}
 
   /** Takes a start that its end does not directly follow, and the greatest clock before it. */
   void addUnfinishedStart(CapturedWrite start, long precedingClock) {
     lastRecords.remove(toRowId(start));
     lastRecords.put(
-        toRowId(start), new LastRecord(start.sequence(), start.wallMillis(), precedingClock));
+        toRowId(start),
+        new LastRecord(start.sequence(), start.wallMillis(), precedingClock, precedingClock, 0));
     if (lastRecords.size() > MAX_ROW_COUNT) {
       lastRecords.remove(lastRecords.keySet().iterator().next());
     }
   }
 
-  /** Makes a repair of the row of {@code edit} later than {@code clock}. */
+  /** Makes a repair of the cells of {@code edit} later than {@code clock}. */
   void addEdit(CapturedWrite edit, long clock) {
     if (!lastRecords.isEmpty()) {
       lastRecords.computeIfPresent(
-          toRowId(edit), (id, last) -> new LastRecord(last.startSequence, last.wallMillis, clock));
+          toRowId(edit),
+          (id, last) ->
+              new LastRecord(
+                  last.startSequence,
+                  last.wallMillis,
+                  last.startClock,
+                  Math.max(last.editClock, clock),
+                  last.columnMask | toColumnMask(edit)));
     }
   }
 
@@ -69,7 +86,8 @@ final class RepairStamper {
       repairCounts.clear();
     }
     EditStamper stamper = new EditStamper(corrections);
-    stamper.observeClock(Math.max(last.precedingClock, seenClock));
+    boolean sharesColumn = (last.columnMask & toColumnMask(repair)) != 0;
+    stamper.observeClock(Math.max(sharesColumn ? last.editClock : last.startClock, seenClock));
     long clock = stamper.stampEdit(last.startSequence, last.wallMillis);
     long millis = Timestamp.toEpochMillis(clock);
     if (millis >= Timestamp.toEpochMillis(maxClock)) {
@@ -79,6 +97,18 @@ final class RepairStamper {
     return OptionalLong.of(
         Math.max(
             clock, Timestamp.toClock(millis + 1) - repairCounts.merge(millis, 1, Integer::sum)));
+  }
+
+  /**
+   * Returns a bit for each written column id modulo 64, or all bits if any cell can be affected.
+   */
+  private static long toColumnMask(CapturedWrite write) {
+    if (write.kind() != RecordKind.UPDATE_END || write.table().getLineage().hasDerivedColumns()) {
+      return -1L;
+    }
+    return write.values().stream()
+        .mapToLong(value -> 1L << (value.columnId() % Long.SIZE))
+        .reduce(0, (left, right) -> left | right);
   }
 
   private static RowId toRowId(CapturedWrite write) {

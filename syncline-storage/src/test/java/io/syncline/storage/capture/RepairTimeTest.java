@@ -96,6 +96,17 @@ class RepairTimeTest extends RestampingTestBase {
     assertThat(Timestamp.toEpochMillis(readReconciledClocks().get(2))).isEqualTo(expectedMillis);
   }
 
+  @Test
+  void keepsTimeOfUpdateDespiteLaterUpdateOfOtherColumn() {
+    long expectedMillis = executeWithoutEndRecords("UPDATE task SET state = 1 WHERE id = 1");
+    clock.advanceTime(HOUR);
+    site.execute("UPDATE task SET note = 2 WHERE id = 1");
+
+    assertThat(readReconciledClocks())
+        .map(Timestamp::toEpochMillis)
+        .containsExactly(expectedMillis + HOUR, expectedMillis);
+  }
+
   /** Returns the true time of {@code sql}. */
   private long executeWithoutEndRecords(String sql) {
     clock.advanceTime(MINUTE);
