@@ -96,6 +96,24 @@ class RestoredConflictTest {
         .containsExactlyInAnyOrder("'first','overwritten'", "'second','overwritten'");
   }
 
+  @Test
+  @ExpectedFailure("conf46")
+  void keepsConflictOfABackupEditThatTheSiteWroteAgain() {
+    fleet.executeSql(laptop, "UPDATE job SET note = 'lost'");
+    writeBackup();
+    laptop.sealEdits();
+    Batch winner = fleet.commitBatch(other, "UPDATE job SET note = 'winner'");
+    mergeBatches(laptop, winner);
+    fleet.executeSql(laptop, "UPDATE job SET note = 'winner, done'");
+
+    try (Replica restored = restoreBackup()) {
+      restored.sealEdits();
+      mergeBatches(restored, winner);
+
+      assertThat(queryRows(restored, CONFLICT_SQL)).containsExactly("'lost','overwritten'");
+    }
+  }
+
   private void writeBackup() {
     DatabaseFiles.copyPages(laptop.getDatabase(), directory.resolve("backup.db"));
   }
