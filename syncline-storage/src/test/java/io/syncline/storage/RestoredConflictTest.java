@@ -97,7 +97,6 @@ class RestoredConflictTest {
   }
 
   @Test
-  @ExpectedFailure("conf46")
   void keepsConflictOfABackupEditThatTheSiteWroteAgain() {
     fleet.executeSql(laptop, "UPDATE job SET note = 'lost'");
     writeBackup();

@@ -192,8 +192,18 @@ final class ConflictRules {
             && (isSnapshot
                 || later.state.equals(clock)
                 || foldedEdits.mayBeSealedLocally(later.time)))
-        || foldedEdits.isFoldedInto(time, later.time)
+        || (!followsListedWinner(write, later) && foldedEdits.isFoldedInto(time, later.time))
         || restoredEdits.isExportedBefore(time, later.time);
+  }
+
+  /** Returns whether {@code write} had lost to another site before {@code later} was made. */
+  private static boolean followsListedWinner(SiteWrite write, LaterWrite later) {
+    Loss listed = write.loss();
+    Timestamp winnerTime = listed == null ? null : listed.winnerTime();
+    return winnerTime != null
+        && winnerTime.siteId() != later.time.siteId()
+        && later.replacedTime.isAfter(write.cell().timestamp())
+        && !winnerTime.isAfter(later.replacedTime);
   }
 
   /** Release 0.1.0 does not say what a write replaced. */
