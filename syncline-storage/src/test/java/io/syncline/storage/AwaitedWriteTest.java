@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.Timestamp;
+import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
@@ -298,6 +299,32 @@ class AwaitedWriteTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hidesLateEditAlthoughForkOfLaterWriterHasLaterClock(boolean isForkBeforeRestoration) {
+    Path file = directory.resolve("restored.db");
+    DatabaseFiles.copyPages(updater.getDatabase(), file);
+    Batch late = commitStaleEdit(fleet.joinFrom(reader));
+    fleet.executeSql(
+        reader,
+        "CREATE TRIGGER local_veto BEFORE UPDATE ON job WHEN NEW.state = 'done' BEGIN SELECT RAISE(ABORT, 'no'); END");
+    Batch update = updateAllJobs();
+    fleet.advanceClock(10_000);
+    new Horizon(Timestamp.toClock(fleet.getEpochMillis()), 1).storeHorizon(reader.getDatabase());
+    mergeBatches(reader, late, update);
+    if (!isForkBeforeRestoration) {
+      restoreReaderClocks();
+    }
+    mergeBatches(reader, commitForkBatch(file));
+    if (isForkBeforeRestoration) {
+      restoreReaderClocks();
+    }
+    assertThat(replayAndReadStates()).containsExactly("'paid'");
+
+    fleet.executeSql(reader, "DROP TRIGGER local_veto");
+    assertThat(replayAndReadStates()).containsExactly("'done'");
+  }
+
+  @ParameterizedTest
   @CsvSource({"SQL, 100000, false", "PAGE, 500000, true"})
   void hidesLateEditWhoseLaterWriteFollowsFullStep(
       WriterMode mode, int rowCount, boolean isSameAuthor) {
@@ -354,6 +381,96 @@ class AwaitedWriteTest {
 
     mergeBatches(reader, regained);
     assertThat(replayAndReadStates()).endsWith("'regained'", "'last'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SQL, false", "SQL, true", "PAGE, false", "PAGE, true"})
+  void holdsTransactionAlthoughForkOfInserterHasLaterClock(WriterMode mode, boolean isOneMerge) {
+    reader.setWriterMode(mode);
+    Path file = directory.resolve("restored.db");
+    DatabaseFiles.copyPages(inserter.getDatabase(), file);
+    Batch predecessor = fleet.commitBatch(inserter, "UPDATE job SET state = 'open'");
+    mergeBatches(updater, predecessor);
+    Batch insert = insertSecondJob();
+    Batch update = updateAllJobs();
+    Batch fork = commitForkBatch(file);
+    if (isOneMerge) {
+      mergeBatches(reader, insert, fork, update);
+    } else {
+      List.of(insert, fork, update).forEach(batch -> mergeBatches(reader, batch));
+    }
+    assertThat(replayAndReadStates()).containsExactly("'new'");
+
+    mergeBatches(reader, predecessor);
+    assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
+  }
+
+  @Test
+  void appliesUpdateOfDeletedRowAlthoughReplacedUpdateIsMissing() {
+    mergeBatches(reader, insertSecondJob());
+    fleet.commitBatch(reader, "DELETE FROM job WHERE id = 2");
+    fleet.advanceClock(1_000);
+    mergeBatches(updater, fleet.commitBatch(inserter, "UPDATE job SET state = 'in transit'"));
+
+    mergeBatches(reader, updateAllJobs());
+
+    assertThat(replayAndReadStates()).containsExactly("'done'");
+  }
+
+  @Test
+  void holdsUpdateOfDeletedRowWhileSecondInsertIsInTransit() {
+    mergeBatches(reader, insertSecondJob());
+    Batch delete = fleet.commitBatch(inserter, "DELETE FROM job WHERE id = 2");
+    List.of(updater, reader).forEach(replica -> mergeBatches(replica, delete));
+    Batch insert = insertSecondJob();
+    mergeBatches(reader, updateAllJobs());
+    assertThat(replayAndReadStates()).containsExactly("'new'");
+
+    mergeBatches(reader, insert);
+    assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
+  }
+
+  @Test
+  void listsAndSkipsLostInsertOnceForAllUpdaters() {
+    insertSecondJob();
+    Replica secondUpdater = fleet.joinFrom(inserter);
+    mergeBatches(
+        reader, updateAllJobs(), fleet.commitBatch(secondUpdater, "UPDATE job SET state = 'done'"));
+    List<Quarantine.MissingPredecessor> missing = reader.getQuarantine().listMissingPredecessors();
+    assertThat(missing)
+        .extracting(Quarantine.MissingPredecessor::siteId)
+        .containsExactly(inserter.getSiteId());
+
+    reader.skipPredecessor(missing.get(0).siteId(), missing.get(0).hash());
+
+    assertThat(replayAndReadStates()).containsExactly("'done'");
+    assertThat(reader.getStatus().quarantinedEditCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 9, new", "false, 11, done", "true, 11, new"})
+  void stopsAwaitingInsertThatNoDepotHas(
+      boolean isInsertHeld, int elapsedMinutes, String expectedState) {
+    mergeBatches(updater, fleet.commitBatch(inserter, "UPDATE job SET state = 'open'"));
+    Batch insert = insertSecondJob();
+    mergeBatches(reader, updateAllJobs());
+    if (isInsertHeld) {
+      mergeBatches(reader, insert);
+    }
+
+    new AwaitedWrites(reader.getDatabase())
+        .skipLostWrites(fleet.getEpochMillis() + elapsedMinutes * 60_000L);
+
+    assertThat(replayAndReadStates()).containsExactly("'" + expectedState + "'");
+  }
+
+  /** Returns a batch without visible changes that the copy in {@code file} seals a second later. */
+  private Batch commitForkBatch(Path file) {
+    fleet.advanceClock(1_000);
+    try (Replica restored = Replica.open(file, fleet)) {
+      return fleet.commitBatch(
+          restored, "INSERT INTO job VALUES (3, ''); DELETE FROM job WHERE id = 3");
+    }
   }
 
   /** Returns an undelivered edit that loses to a value whose clock {@code reader} has collected. */

@@ -3,6 +3,7 @@ package io.syncline.storage.batch;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
@@ -14,6 +15,9 @@ import java.util.function.Predicate;
  * its site id and clock, in 8 bytes each, and {@code awaited_row} the {@link MissingRow}, if any.
  */
 public final class AwaitedWrites {
+  /** Allows for the clock errors of a batch's author and of a depot. */
+  private static final long EXPIRY_MARGIN_MILLIS = 2 * Clock.MAX_SKEW_MILLIS;
+
   private final Database database;
 
   public AwaitedWrites(Database database) {
@@ -57,11 +61,13 @@ public final class AwaitedWrites {
   }
 
   /**
-   * Returns whether {@code batch} must not await {@code writeTime}, because it was skipped, or only
-   * a revoked depot had it.
+   * Returns whether {@code batch} must not await {@code write}, because it was skipped, or only a
+   * revoked depot had it.
    */
-  public boolean isWriteAbandoned(Batch batch, Timestamp writeTime) {
-    return new AppliedBatches(database)
+  public boolean isWriteAbandoned(Batch batch, RequiredWrite write) {
+    Timestamp writeTime = write.time();
+    return (write.row() != null && write.insertHash() == null && isClockSkipped(writeTime))
+        || new AppliedBatches(database)
             .isSkipped(batch.header().siteId(), encodeWriteTime(writeTime))
         || new UnverifiedBatches(database)
             .listBatches().stream()
@@ -75,6 +81,52 @@ public final class AwaitedWrites {
                 "SELECT 1 FROM _syncline_held WHERE site_id = ? AND edit_count = 0",
                 batch.header().siteId())
             != 0;
+  }
+
+  /**
+   * Ends every wait for a row that {@code lastTime}'s site wrote until then and that has not
+   * arrived.
+   */
+  public void skipWrites(Timestamp lastTime) {
+    database.runInTransaction(
+        () -> {
+          if (new AppliedBatches(database)
+              .recordSkipped(lastTime.siteId(), encodeWriteTime(lastTime))) {
+            unblockDependents(lastTime.siteId(), lastTime.clock());
+          }
+        });
+  }
+
+  /**
+   * Skips the awaited writes that no depot has. A depot had accepted each before the batch that
+   * awaits it was written.
+   *
+   * @param completeMillis the site has applied or holds what any depot accepted before this time
+   */
+  public void skipLostWrites(long completeMillis) {
+    long maxClock = Timestamp.toClock(Math.max(0, completeMillis - EXPIRY_MARGIN_MILLIS));
+    String conditionSql = "is_blocked = 1 AND awaited_row NOT NULL AND max_clock < ?";
+    database
+        .queryList(
+            "SELECT predecessor" + HeldBatches.MISSING_PREDECESSORS_SQL + " AND " + conditionSql,
+            row -> decodeSiteId(row.getHash(0)),
+            maxClock)
+        .stream()
+        .distinct()
+        .forEach(siteId -> skipWrites(new Timestamp(maxClock, siteId)));
+  }
+
+  private boolean isClockSkipped(Timestamp writeTime) {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_skipped WHERE site_id = ? AND hash BETWEEN ? AND ?",
+            writeTime.siteId(),
+            encodeWriteTime(writeTime),
+            new Hash(writeTime.siteId(), Long.MAX_VALUE))
+        != 0;
+  }
+
+  static int decodeSiteId(Hash encodedWriteTime) {
+    return (int) encodedWriteTime.high();
   }
 
   /**

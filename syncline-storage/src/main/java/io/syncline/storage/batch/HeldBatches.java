@@ -231,6 +231,9 @@ public final class HeldBatches {
         "UPDATE _syncline_held SET is_blocked = 0 WHERE predecessor = ? AND site_id = ?",
         hash,
         siteId);
+    if (hash.high() == siteId) { // It names an awaited write, whose skip covers the earlier ones.
+      new AwaitedWrites(database).unblockDependents(siteId, hash.low());
+    }
   }
 
   /** Returns the batches that can apply now. */
@@ -439,7 +442,8 @@ public final class HeldBatches {
           UNION SELECT _syncline_held.rowid, hash, site_id, max_clock FROM chain CROSS JOIN _syncline_held
             ON predecessor = head AND site_id = author WHERE %4$s AND is_blocked AND required_version <= ?1
           UNION SELECT _syncline_held.rowid, hash, site_id, max_clock FROM chain CROSS JOIN _syncline_held
-            ON %s WHERE %4$s AND is_blocked AND required_version <= ?1 AND (site_id != author OR %s)
+            ON %s WHERE %4$s AND is_blocked AND required_version <= ?1 AND (%3$s OR (site_id != author
+              AND predecessor NOT IN (SELECT unhex(printf('%%016x%%016x', site_id, max_clock)) FROM _syncline_held)))
           LIMIT ?3)
         SELECT %5$s FROM chain CROSS JOIN _syncline_held ON _syncline_held.rowid = id""",
         REASON_SQL,

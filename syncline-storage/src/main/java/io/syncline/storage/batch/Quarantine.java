@@ -58,10 +58,15 @@ public final class Quarantine {
 
   public List<MissingPredecessor> listMissingPredecessors() {
     return database.queryList(
-        "SELECT DISTINCT site_id, predecessor"
+        "SELECT site_id, max(predecessor), awaited_row NOT NULL"
             + HeldBatches.MISSING_PREDECESSORS_SQL
-            + " ORDER BY 1, 2",
-        row -> new MissingPredecessor(row.getInt(0), row.getHash(1)));
+            + " GROUP BY iif(awaited_row IS NULL, site_id, NULL),"
+            + " iif(awaited_row IS NULL, predecessor, substr(predecessor, 1, 8)) ORDER BY 1, 2",
+        // Awaited rows are listed once per writer, by its latest awaited write.
+        row ->
+            new MissingPredecessor(
+                row.getLong(2) != 0 ? AwaitedWrites.decodeSiteId(row.getHash(1)) : row.getInt(0),
+                row.getHash(1)));
   }
 
   public List<Group> listGroups() {

@@ -11,6 +11,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.MissingRow;
 import io.syncline.storage.batch.RequiredWrite;
+import io.syncline.storage.merge.RowEventIndex.IndexedBatch;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -165,13 +166,19 @@ final class RowDependencies {
     if (row == null || (seenTime != null && seenTime.clock() <= row.deleteClock())) {
       return null; // The update shows, or its author had not seen the DELETE that it loses to.
     }
-    Timestamp insertTime = findInsert(rowHash, clock);
-    if (insertTime != null
-        && insertTime.clock() > row.deleteClock()
-        && insertTime.isAfter(pendingDeleteTime)) {
-      return insertTime.siteId() == authorId ? null : new RequiredWrite(insertTime, row);
+    IndexedBatch insert = findInsert(rowHash, clock);
+    if (insert != null
+        && insert.endTime().clock() > row.deleteClock()
+        && insert.endTime().isAfter(pendingDeleteTime)) {
+      return insert.endTime().siteId() == authorId
+          ? null
+          : new RequiredWrite(insert.endTime(), row, insert.hash());
     }
-    return seenTime != null && isSeenWriteMissing ? new RequiredWrite(seenTime, row) : null;
+    if (row.deleteClock() > MissingRow.PENDING_DELETE_CLOCK
+        && update.insertReplacedTime().clock() <= row.deleteClock()) {
+      return null; // The replaced write can be an UPDATE that has lost to the DELETE too.
+    }
+    return seenTime != null && isSeenWriteMissing ? new RequiredWrite(seenTime, row, null) : null;
   }
 
   /** Returns the latest write of its row that {@code update} names. */
@@ -190,10 +197,12 @@ final class RowDependencies {
     return replacedTime.clock() != 0 && replacedTime.siteId() != 0;
   }
 
-  private @Nullable Timestamp findInsert(long rowHash, long beforeClock) {
-    return selectLaterTime(
-        receivedIndex.findInsert(rowHash, beforeClock),
-        getHeldIndex().findInsert(rowHash, beforeClock));
+  private @Nullable IndexedBatch findInsert(long rowHash, long beforeClock) {
+    IndexedBatch received = receivedIndex.findInsert(rowHash, beforeClock);
+    IndexedBatch held = getHeldIndex().findInsert(rowHash, beforeClock);
+    return received != null && (held == null || received.endTime().isAfter(held.endTime()))
+        ? received
+        : held;
   }
 
   private static @Nullable Timestamp selectLaterTime(

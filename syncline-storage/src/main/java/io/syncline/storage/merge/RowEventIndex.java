@@ -41,7 +41,7 @@ final class RowEventIndex {
 
   private int entryCount;
 
-  private record IndexedBatch(Hash hash, Timestamp endTime) {}
+  record IndexedBatch(Hash hash, Timestamp endTime) {}
 
   void addBatches(List<Batch> newBatches) {
     newBatches.forEach(this::addBatch);
@@ -80,14 +80,17 @@ final class RowEventIndex {
     entryCount = 0;
   }
 
-  /** Returns the end of the latest batch before {@code beforeClock} that inserts the row. */
-  @Nullable Timestamp findInsert(long rowHash, long beforeClock) {
+  /** Returns the latest batch before {@code beforeClock} that inserts the row. */
+  @Nullable IndexedBatch findInsert(long rowHash, long beforeClock) {
     return findEvent(toPrefix(rowHash), beforeClock, hash -> true);
   }
 
-  /** Like {@link #findInsert} for a DELETE, among the batches that satisfy {@code isIncluded}. */
+  /**
+   * Returns the end of the latest such batch that deletes the row and satisfies {@code isIncluded}.
+   */
   @Nullable Timestamp findDelete(long rowHash, long beforeClock, Predicate<Hash> isIncluded) {
-    return findEvent(toPrefix(rowHash) | DELETE_BIT, beforeClock, isIncluded);
+    IndexedBatch batch = findEvent(toPrefix(rowHash) | DELETE_BIT, beforeClock, isIncluded);
+    return batch == null ? null : batch.endTime;
   }
 
   /** Stops at a failure for which the merge holds {@code batch} as {@code apply_error}. */
@@ -110,8 +113,9 @@ final class RowEventIndex {
     return new RowReference(tableId, row.key()).computeHash();
   }
 
-  private @Nullable Timestamp findEvent(long prefix, long beforeClock, Predicate<Hash> isIncluded) {
-    Timestamp latestTime = null;
+  private @Nullable IndexedBatch findEvent(
+      long prefix, long beforeClock, Predicate<Hash> isIncluded) {
+    IndexedBatch latestBatch = null;
     for (int index = -Arrays.binarySearch(entries, 0, entryCount, prefix | INDEX_MASK) - 2;
         index >= 0 && (entries[index] & ~INDEX_MASK) == prefix;
         index--) {
@@ -119,12 +123,12 @@ final class RowEventIndex {
       IndexedBatch batch = batches.get(batchIndex);
       if (unappliedIndexes.get(batchIndex)
           && batch.endTime.clock() < beforeClock
-          && batch.endTime.isAfter(latestTime)
+          && (latestBatch == null || batch.endTime.isAfter(latestBatch.endTime))
           && isIncluded.test(batch.hash)) {
-        latestTime = batch.endTime;
+        latestBatch = batch;
       }
     }
-    return latestTime;
+    return latestBatch;
   }
 
   private boolean hasCapacity() {

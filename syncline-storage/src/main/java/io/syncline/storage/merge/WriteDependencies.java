@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.batch.RequiredWrite;
 import io.syncline.storage.batch.SealedBatches;
@@ -32,15 +33,15 @@ final class WriteDependencies {
   @Nullable RequiredWrite findAwaitedWrite(Batch batch, List<RequiredWrite> rowWrites) {
     BatchHeader header = batch.header();
     List<RequiredWrite> writes = new ArrayList<>(rowWrites);
-    writes.removeIf(write -> isClockReached(write.time().siteId(), write.time().clock()));
+    writes.removeIf(this::isWriteReached);
     long forkClock = header.getPredecessorHead().getForkClock();
     if (forkClock != 0 && isForkMissing(header.siteId(), forkClock)) {
-      writes.add(0, new RequiredWrite(new Timestamp(forkClock, header.siteId()), null));
+      writes.add(0, new RequiredWrite(new Timestamp(forkClock, header.siteId()), null, null));
     }
     return writes.isEmpty() || isSealedLocally(batch)
         ? null
         : writes.stream()
-            .filter(write -> !stores.awaited.isWriteAbandoned(batch, write.time()))
+            .filter(write -> !stores.awaited.isWriteAbandoned(batch, write))
             .findFirst()
             .orElse(null);
   }
@@ -58,6 +59,18 @@ final class WriteDependencies {
 
   boolean isClockReached(int siteId, long clock) {
     return clock <= getMaxClock(siteId);
+  }
+
+  /** A fork of the inserter's chain can exceed the clock of an INSERT that is not applied. */
+  private boolean isWriteReached(RequiredWrite write) {
+    int siteId = write.time().siteId();
+    long clock = write.time().clock();
+    Hash insertHash = write.insertHash();
+    return isClockReached(siteId, clock)
+        && (insertHash == null
+            || getSelectedClocks(siteId).contains(clock)
+            || (!stores.held.contains(insertHash)
+                && stores.applied.isForkApplied(siteId, clock & ~Timestamp.MAX_COUNTER)));
   }
 
   private boolean isForkMissing(int authorId, long forkClock) {

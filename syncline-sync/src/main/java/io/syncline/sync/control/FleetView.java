@@ -122,7 +122,11 @@ public final class FleetView {
   }
 
   public long countDistrustedDepots() {
-    return depotCertificates.keySet().stream().filter(this::isDistrusted).count();
+    return listDistrustedDepotIds().size();
+  }
+
+  public List<Integer> listDistrustedDepotIds() {
+    return depotCertificates.keySet().stream().filter(this::isDistrusted).toList();
   }
 
   /** Returns the latest published schema version that this site knows. */

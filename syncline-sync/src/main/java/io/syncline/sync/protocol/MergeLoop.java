@@ -1,9 +1,11 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
+import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
@@ -133,6 +135,10 @@ final class MergeLoop implements AutoCloseable {
       site.installMigrations(replica);
       view.getSkippedPredecessors()
           .forEach(skip -> replica.skipPredecessor(skip.siteId(), skip.batchHash()));
+      // No site accepts a further write of these depots, unless headquarters releases it.
+      for (int depotId : view.listDistrustedDepotIds()) {
+        new AwaitedWrites(replica.getDatabase()).skipWrites(new Timestamp(Long.MAX_VALUE, depotId));
+      }
       installedView = view;
     }
   }

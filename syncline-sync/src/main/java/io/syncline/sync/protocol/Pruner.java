@@ -2,6 +2,7 @@ package io.syncline.sync.protocol;
 
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.Completeness;
 import io.syncline.storage.conflict.Conflicts;
@@ -88,6 +89,8 @@ public final class Pruner {
         .getDatabase()
         .runWithoutFsync(
             () -> {
+              new AwaitedWrites(replica.getDatabase())
+                  .skipLostWrites(Math.min(completeMillis, nowMillis));
               new Completeness(replica.getDatabase())
                   .advanceTime(
                       Math.min(completeMillis, nowMillis),
