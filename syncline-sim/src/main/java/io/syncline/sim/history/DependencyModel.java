@@ -5,6 +5,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.Set;
 /** Models what a batch needs besides its predecessor, given a growing set of applied batches. */
 final class DependencyModel {
   private final ReferenceModel rows = new ReferenceModel();
-  private final Set<RowId> deletedRowIds = new HashSet<>();
+  private final Map<RowId, Long> deleteClocks = new HashMap<>();
   private final Set<BatchEnd> batchEnds = new HashSet<>();
   private final SchemaVersion tables;
 
@@ -30,7 +31,7 @@ final class DependencyModel {
     for (Edit edit : batch.edits()) {
       rows.addEdit(edit);
       if (edit.kind() == Edit.Kind.DELETE) {
-        deletedRowIds.add(edit.rowId());
+        deleteClocks.merge(edit.rowId(), edit.time().clock(), Math::max);
       }
     }
   }
@@ -59,6 +60,14 @@ final class DependencyModel {
   }
 
   boolean hasDelete(RowId rowId) {
-    return deletedRowIds.contains(rowId);
+    return deleteClocks.containsKey(rowId);
+  }
+
+  /** Returns whether one of {@code batches} inserts the row and ends after its applied DELETE. */
+  boolean canInsertRow(List<SealedBatch> batches, RowId rowId) {
+    return batches.stream()
+        .filter(batch -> batch.batch().header().maxClock() > deleteClocks.getOrDefault(rowId, 0L))
+        .flatMap(batch -> batch.edits().stream())
+        .anyMatch(edit -> edit.kind() == Edit.Kind.INSERT && edit.rowId().equals(rowId));
   }
 }

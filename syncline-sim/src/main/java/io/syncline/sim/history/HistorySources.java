@@ -40,6 +40,14 @@ final class HistorySources {
     return !hasClones && !hasCollection;
   }
 
+  boolean hasCollection() {
+    return hasCollection;
+  }
+
+  List<SealedBatch> getAllBatches() {
+    return allBatches.getBatches();
+  }
+
   /** Returns a description of the source that it used. */
   String restoreHistory(ModeledSite site) {
     for (ModeledSite source : random.shuffleElements(sites)) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
@@ -22,8 +23,10 @@ import io.syncline.storage.row.Horizon;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -38,6 +41,9 @@ final class ModeledSite implements AutoCloseable {
   private final String connectionPragmas;
   private final ReceivedBatches received = new ReceivedBatches();
   private final List<SealedBatch> ownBatches = new ArrayList<>();
+
+  /** Per merged batch, the earlier batches of other sites that were held when it arrived. */
+  private final Map<Hash, List<SealedBatch>> heldBatchesByArrival = new HashMap<>();
 
   private final DroppedValueChecker droppedValueChecker;
   private final ConflictChecker conflictChecker;
@@ -127,6 +133,7 @@ final class ModeledSite implements AutoCloseable {
   }
 
   void mergeBatches(List<SealedBatch> batches) {
+    recordArrivals(batches);
     runAfterAudit(() -> driver.mergeBatches(batches.stream().map(SealedBatch::batch).toList()));
     log.addCount(Counter.DELIVERED_BATCHES, batches.size());
     log.addCountIf(Counter.MERGES_ONTO_UNSEALED_EDITS, !unsealed.isEmpty() && !batches.isEmpty());
@@ -143,6 +150,40 @@ final class ModeledSite implements AutoCloseable {
       }
     }
     received.addBatches(batches);
+  }
+
+  private void recordArrivals(List<SealedBatch> batches) {
+    HeldBatches held = new HeldBatches(getReplica().getDatabase());
+    List<SealedBatch> heldBatches =
+        received.getBatches().stream()
+            .filter(batch -> held.contains(batch.batch().hash()))
+            .toList();
+    for (SealedBatch batch : batches) {
+      BatchHeader header = batch.batch().header();
+      if (!received.containsBatch(batch)) {
+        heldBatchesByArrival.put(
+            batch.batch().hash(),
+            heldBatches.stream()
+                .filter(other -> other.batch().header().siteId() != header.siteId())
+                .filter(other -> other.batch().header().maxClock() < header.minClock())
+                .toList());
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code batch} updates a never deleted row whose INSERT was held before it
+   * arrived.
+   */
+  private boolean awaitsHeldInsert(
+      SealedBatch batch, DependencyModel dependencies, Set<RowId> unsealedRowIds) {
+    Set<RowId> rowIds = dependencies.findMissingRowIds(batch);
+    rowIds.retainAll(
+        selectRowIds(
+            heldBatchesByArrival.getOrDefault(batch.batch().hash(), List.of()), Edit.Kind.INSERT));
+    rowIds.removeAll(unsealedRowIds);
+    return !rowIds.isEmpty()
+        && !selectRowIds(received.getBatches(), Edit.Kind.DELETE).containsAll(rowIds);
   }
 
   /** Merges a snapshot of {@code source}, whose version must not exceed this site's. */
@@ -214,6 +255,7 @@ final class ModeledSite implements AutoCloseable {
   private void recordSnapshot(ModeledSite source) {
     removedClock = Math.max(removedClock, source.removedClock);
 
+    heldBatchesByArrival.clear();
     conflictChecker.recordSnapshot(this);
     droppedValueChecker.excludeBatches(source.getReceivedBatches());
     received.addBatches(source.getReceivedBatches());
@@ -289,7 +331,7 @@ final class ModeledSite implements AutoCloseable {
     }
     DependencyModel dependencies =
         new DependencyModel(schema.getVersion(version), schema.getAdoptedEdits());
-    List<SealedBatch> appliedBatches = findAppliedBatches(dependencies, sources.namesEveryInsert());
+    List<SealedBatch> appliedBatches = findAppliedBatches(dependencies, sources);
     appliedClock = SealedBatch.findMaxClock(appliedBatches);
     compareTables(appliedBatches);
     log.addCount(
@@ -302,10 +344,11 @@ final class ModeledSite implements AutoCloseable {
   /**
    * An update of a missing row is held. The order of arrival decides only if the row has a DELETE
    * or an unsealed edit, if the batch is the site's own, or unless {@code namesEveryInsert}. The
-   * replica's choice counts then, but each batch that it holds must still lack a row.
+   * replica's choice counts then, except that it must await an INSERT that it held first, and that
+   * each batch that it holds must lack a row which some batch inserts.
    */
   private List<SealedBatch> findAppliedBatches(
-      DependencyModel dependencies, boolean namesEveryInsert) {
+      DependencyModel dependencies, HistorySources sources) {
     Set<Hash> deferredHashes = version == latestVersion ? Set.of() : findDeferredHashes();
     Set<RowId> unsealedRowIds = readUnsealedEdits().stream().map(Edit::rowId).collect(toSet());
 
@@ -316,7 +359,9 @@ final class ModeledSite implements AutoCloseable {
                 || (!ownBatches.contains(batch) && dependencies.isForkMissing(batch));
     Predicate<RowId> isAwaited =
         rowId ->
-            namesEveryInsert && !dependencies.hasDelete(rowId) && !unsealedRowIds.contains(rowId);
+            sources.namesEveryInsert()
+                && !dependencies.hasDelete(rowId)
+                && !unsealedRowIds.contains(rowId);
     List<SealedBatch> appliedBatches =
         received.findApplicableBatches(
             version,
@@ -325,10 +370,15 @@ final class ModeledSite implements AutoCloseable {
                 !isBlocked.test(batch)
                     && (ownBatches.contains(batch)
                         || (dependencies.findMissingRowIds(batch).stream().noneMatch(isAwaited)
+                            && !awaitsHeldInsert(batch, dependencies, unsealedRowIds)
                             && !held.contains(batch.batch().hash()))));
     for (SealedBatch batch : received.listNextBatches(version, appliedBatches)) {
       if (!isBlocked.test(batch)
-          && dependencies.findMissingRowIds(batch).isEmpty()
+          && dependencies.findMissingRowIds(batch).stream()
+              .noneMatch(
+                  rowId ->
+                      sources.hasCollection()
+                          || dependencies.canInsertRow(sources.getAllBatches(), rowId))
           && batch.edits().stream().map(Edit::rowId).noneMatch(unsealedRowIds::contains)) {
         throw new PropertyViolationException(batch + " is held, but lacks no row and no batch");
       }

@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -85,6 +86,10 @@ public final class HeldBatches {
           + ")) AND NOT EXISTS (SELECT 1 FROM (SELECT site_id AS author, max_clock AS high FROM _syncline_held) WHERE author = site_id AND "
           + AwaitedWrites.formatAwaitedCondition("author", "high", "high")
           + ")";
+
+  /** Takes a JSON array of the excluded hashes as ?4. */
+  private static final String IS_INCLUDED_SQL =
+      "hash NOT IN (SELECT unhex(value) FROM json_each(?4))";
 
   private static final String SELECT = "SELECT header, hash FROM _syncline_held ";
 
@@ -415,17 +420,31 @@ public final class HeldBatches {
   public Map<Integer, Long> getMaxReplayableClocks(int schemaVersion, List<Batch> excludedBatches) {
     Map<Integer, Long> clocks = new HashMap<>();
     database.forEachRow(
-        formatChainQuery(
-                "site_id, max(max_clock)", "hash NOT IN (SELECT unhex(value) FROM json_each(?4))")
-            + " GROUP BY 1",
+        formatChainQuery("site_id, max(max_clock)", IS_INCLUDED_SQL) + " GROUP BY 1",
         row -> clocks.put(row.getInt(0), row.getLong(1)),
         schemaVersion,
         database.readSchemaCookie(),
         Integer.MAX_VALUE,
-        excludedBatches.stream()
-            .map(batch -> HexFormat.of().formatHex(batch.hash().toBytes()))
-            .collect(Collectors.joining("\",\"", "[\"", "\"]")));
+        formatHashArray(excludedBatches));
     return clocks;
+  }
+
+  /** Returns the hashes of the batches that {@link #getMaxReplayableClocks} covers. */
+  public Set<Hash> listReplayableHashes(int schemaVersion, List<Batch> excludedBatches) {
+    return Set.copyOf(
+        database.queryList(
+            formatChainQuery("hash", IS_INCLUDED_SQL),
+            row -> row.getHash(0),
+            schemaVersion,
+            database.readSchemaCookie(),
+            Integer.MAX_VALUE,
+            formatHashArray(excludedBatches)));
+  }
+
+  private static String formatHashArray(List<Batch> batches) {
+    return batches.stream()
+        .map(batch -> HexFormat.of().formatHex(batch.hash().toBytes()))
+        .collect(Collectors.joining("\",\"", "[\"", "\"]"));
   }
 
   /** Selects the first ?3 of the batches that lack at most collected row clocks. */

@@ -15,6 +15,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.HeldForkBatches;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.log.VersionVector;
@@ -470,13 +471,15 @@ public final class HistoryRestoration {
         schema.findMigration(selection.sourceVersion).orElseThrow().getCatalog();
     Map<Integer, DroppedClocks> droppedClocksByTableId = new HashMap<>();
     VersionVector appliedVector = new VersionVector(new AppliedBatches(database).getVector());
-    Predicate<Timestamp> isMissing = createMissingTest(selection);
+    HeldForkBatches forkBatches = new HeldForkBatches(database);
+    Predicate<Timestamp> isMissing = createMissingTest(selection, forkBatches);
     // An applied write inside the horizon would still be in the row's clock.
     long maxCollectedClock = Horizon.readHorizon(database).clock() - 1;
     Predicate<Timestamp> isCollected =
         time ->
             time.clock()
-                <= Math.min(maxCollectedClock, appliedClocks.getOrDefault(time.siteId(), 0L));
+                    <= Math.min(maxCollectedClock, appliedClocks.getOrDefault(time.siteId(), 0L))
+                && forkBatches.findHash(time.siteId(), time.clock()) == null;
 
     try (RowStateReader states = new RowStateReader(database, outbox, catalog, records.keySet())) {
       records.forEach(
@@ -543,7 +546,7 @@ public final class HistoryRestoration {
   }
 
   /** Returns a test for the writes that cannot be replayed along with the selected batches. */
-  private Predicate<Timestamp> createMissingTest(Selection selected) {
+  private Predicate<Timestamp> createMissingTest(Selection selected, HeldForkBatches forkBatches) {
     List<Batch> unselected =
         listAwaitingBatches().stream()
             .filter(batch -> !selected.batches.containsBatch(batch))
@@ -552,7 +555,16 @@ public final class HistoryRestoration {
     for (Batch batch : unselected) {
       maxClocks.merge(batch.header().siteId(), batch.header().minClock() - 1, Math::min);
     }
-    return time -> time.clock() > maxClocks.getOrDefault(time.siteId(), 0L);
+    Set<Hash> replayableHashes =
+        forkBatches.isEmpty()
+            ? Set.of()
+            : held.listReplayableHashes(selected.schemaVersion, unselected);
+    return time -> {
+      Hash forkHash = forkBatches.findHash(time.siteId(), time.clock());
+      return forkHash != null
+          ? !replayableHashes.contains(forkHash)
+          : time.clock() > maxClocks.getOrDefault(time.siteId(), 0L);
+    };
   }
 
   /** Collection resumes if another process has applied every selected batch. */

@@ -4,13 +4,16 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
+import io.syncline.storage.batch.HeldForkBatches;
 import io.syncline.storage.batch.RequiredWrite;
 import io.syncline.storage.batch.SealedBatches;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +28,11 @@ final class WriteDependencies {
 
   private final Map<Integer, Long> maxClocks = new HashMap<>();
 
+  private final Set<Hash> selectedHashes = new HashSet<>();
+  private final HeldForkBatches forkBatches;
+
   WriteDependencies(MergeStores stores) {
+    forkBatches = new HeldForkBatches(stores.database);
     this.stores = stores;
   }
 
@@ -48,6 +55,7 @@ final class WriteDependencies {
 
   void recordSelected(Batch batch) {
     BatchHeader header = batch.header();
+    selectedHashes.add(batch.hash());
     getSelectedClocks(header.siteId()).add(header.maxClock());
     maxClocks.put(header.siteId(), Math.max(getMaxClock(header.siteId()), header.maxClock()));
   }
@@ -58,7 +66,8 @@ final class WriteDependencies {
   }
 
   boolean isClockReached(int siteId, long clock) {
-    return clock <= getMaxClock(siteId);
+    Hash heldHash = forkBatches.findHash(siteId, clock);
+    return heldHash != null ? selectedHashes.contains(heldHash) : clock <= getMaxClock(siteId);
   }
 
   /** A fork of the inserter's chain can exceed the clock of an INSERT that is not applied. */
@@ -66,9 +75,9 @@ final class WriteDependencies {
     int siteId = write.time().siteId();
     long clock = write.time().clock();
     Hash insertHash = write.insertHash();
-    return isClockReached(siteId, clock)
+    return clock <= getMaxClock(siteId)
         && (insertHash == null
-            || getSelectedClocks(siteId).contains(clock)
+            || selectedHashes.contains(insertHash)
             || (!stores.held.contains(insertHash)
                 && stores.applied.isForkApplied(siteId, clock & ~Timestamp.MAX_COUNTER)));
   }
