@@ -8,4 +8,4 @@
   depot, and for a write that it lacks although it has all that the depots accepted until ten minutes after the update.
   An INSERT that the site holds is still awaited.
 - **Cost.** Such a transaction shows without its update of that row until `recover` or `--release` supplies the INSERT.
-- **Tests.** `AwaitedWriteTest`, `repro/replication/revoked_row_holds_laptop_edits.py`.
+- **Tests.** `AwaitedWriteTest`, `RemovedEditsTest`, `repro/replication/revoked_row_holds_laptop_edits.py`.

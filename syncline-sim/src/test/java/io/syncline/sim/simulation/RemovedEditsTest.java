@@ -157,6 +157,30 @@ class RemovedEditsTest extends SimulatedFleetTestBase {
     assertThat(readJobs(device)).contains("a=later", "d=inserted");
   }
 
+  @Test
+  void appliesEditsThatAwaitAnInsertWhichNoDepotHas() {
+    SimulatedSite reader = addDevice("reader");
+    commitSql(author, "INSERT INTO job VALUES ('d', 'lost')");
+    syncDevice(author, depot);
+    syncDevice(device, depot);
+    commitSql(device, "UPDATE job SET state = 'done' WHERE id IN ('a', 'd')");
+    syncDevice(device, depot);
+    commitSql(device, "DELETE FROM job WHERE id = 'd'");
+    deleteDeviceLog();
+    revokeDepot();
+    syncDevice(device, headquarters);
+    syncDevice(reader, headquarters);
+    assertThat(readJobs(reader)).contains("a=new");
+
+    fleet.getScheduler().runFor(11 * 60_000);
+    syncDevice(reader, headquarters); // The end of this round proves that no depot has the INSERT.
+    syncDevice(reader, headquarters);
+
+    for (SimulatedSite site : List.of(headquarters, reader, device)) {
+      assertThat(readJobs(site)).containsExactly("a=done", "b=new", "c=new");
+    }
+  }
+
   private void deleteDeviceLog() {
     fleet.stopSite(device);
     DatabaseFiles.deleteDatabase(device.getDirectory().resolve("log.db"));
