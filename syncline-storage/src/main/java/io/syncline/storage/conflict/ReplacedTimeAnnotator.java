@@ -239,14 +239,16 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
 
   /**
    * Returns the time of another site's INSERT of an updated row, unless one of {@code cells} names
-   * a write that follows it. A site that lacks the row awaits that INSERT.
+   * a write that follows it and the row has no DELETE. A site that lacks the row awaits that
+   * INSERT.
    */
   private static Timestamp findUnnamedInsert(List<Cell> cells, RowState seen) {
     Timestamp time = seen.insertTime();
     return time == null
             || time.siteId() == 0
             || time.siteId() == cells.get(0).timestamp().siteId()
-            || cells.stream().anyMatch(cell -> cell.replacedTime().clock() != 0)
+            || (seen.deleteTime() == null
+                && cells.stream().anyMatch(cell -> cell.replacedTime().clock() != 0))
         ? ReplacedTime.UNKNOWN
         : time;
   }
