@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  * <p>A write is ignored if its adjacent values give the same result, and the transform converts no
  * other value either: each gives that result or stays unchanged. So an assignment ignores a write,
  * whereas a recoding or a rounding applies it. The second condition may hold for the whole chain of
- * transforms or for one of its steps. A write that becomes NULL is also ignored, unless the
- * transform names its value.
+ * transforms or for one of its steps. A write that becomes NULL is also ignored, unless it is empty
+ * text.
  */
 public final class IgnoredWrites {
   private static final long DISTANT_OFFSET = 1_000_000_000_000_003L;
@@ -65,9 +65,7 @@ public final class IgnoredWrites {
     List<Value> results = deriveResults(successors, row, write);
     if (!value.equals(Value.NULL)
         && results.stream().allMatch(Value.NULL::equals)
-        && !literalsByColumnId
-            .computeIfAbsent(write.columnId(), this::findLiterals)
-            .contains(value)) {
+        && !value.equals(Value.ofText(""))) {
       return !isShownInAnyColumn(row, write);
     }
     return !results.contains(value)

@@ -114,7 +114,7 @@ final class DeletedKeys {
 
   /** With {@code skipsEmptiedTable}, returns 0 if an earlier migration has emptied the table. */
   private long scanTombstones(Table table, boolean skipsEmptiedTable) {
-    boolean[] isDeletedByMigration = new boolean[1];
+    Timestamp[] lastDeleteTime = {Timestamp.ZERO};
     long maxRowid =
         database.queryLong("SELECT max(rowid) FROM " + quoteIdentifier(table.getName()));
     LongAccumulator maxKey = new LongAccumulator(Math::max, 0);
@@ -124,8 +124,9 @@ final class DeletedKeys {
             RowKey.of(table, List.of(Value.ofInteger(maxRowid))),
             clock -> {
               Timestamp deleteTime = clock.deleteTime();
-              isDeletedByMigration[0] |=
-                  deleteTime != null && deleteTime.siteId() == Migration.RESIDUAL_SITE_ID;
+              if (deleteTime != null && deleteTime.isAfter(lastDeleteTime[0])) {
+                lastDeleteTime[0] = deleteTime;
+              }
               if (clock.key().getValues().get(0) instanceof Value.IntegerValue key
                   && key.value()
                       < KeyLayout.MIN_LARGE_KEY / 2) { // Deleting larger keys frees them.
@@ -133,6 +134,10 @@ final class DeletedKeys {
               }
               return true;
             });
-    return skipsEmptiedTable && isDeletedByMigration[0] && !hasRows(table) ? 0 : maxKey.get();
+    return skipsEmptiedTable
+            && lastDeleteTime[0].siteId() == Migration.RESIDUAL_SITE_ID
+            && !hasRows(table)
+        ? 0
+        : maxKey.get();
   }
 }

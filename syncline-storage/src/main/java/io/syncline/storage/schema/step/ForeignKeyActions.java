@@ -69,7 +69,9 @@ public final class ForeignKeyActions {
   /** Returns whether {@code statement} can replace a row without running its ON DELETE actions. */
   public static boolean skipsReplaceActions(Database database, SqlStatement statement) {
     ActionPlan plan = planActions(database, statement);
-    return !plan.canRecurse() && plan.replacesParent();
+    return !plan.canRecurse()
+        && plan.replacesParent()
+        && (hasReplaceClause(statement) || statement.containsSequence("INSERT", "INTO"));
   }
 
   private static void executeDataStatement(Database database, String sql) {
