@@ -113,7 +113,9 @@ final class SnapshotCrossCheck {
             if (hasCommonHistory || isRebuild) {
               snapshot.callInSnapshot(
                   () -> {
-                    CommonHistory history = new CommonHistory(database, snapshot);
+                    // The snapshot can have unmerged edits before this site's horizon.
+                    CommonHistory history =
+                        new CommonHistory(database, snapshot, /* hasOldEdits= */ false);
                     ContentScanner.forEachDifferingPart(
                         database,
                         selectCommonTables(catalog, snapshotCatalog),

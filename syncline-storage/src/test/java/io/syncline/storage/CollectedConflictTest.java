@@ -10,6 +10,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.conflict.Completeness;
@@ -21,6 +22,7 @@ import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -423,6 +425,34 @@ class CollectedConflictTest {
           ben.writeSnapshot(snapshotFile);
           ana.rebuildFromSnapshot(snapshotFile, () -> {});
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsNoDifferenceForUnmergedCloneEditBeforeHorizon(boolean isRebuild) {
+    Path copyFile = directory.resolve("copy.db");
+    DatabaseFiles.copyPages(ana.getDatabase(), copyFile);
+    try (Replica copy = Replica.open(copyFile, fleet)) {
+      fleet.advanceClock(1_000);
+      Batch cloneBatch = fleet.commitBatch(copy, "UPDATE job SET state = 'cloned' WHERE id = 2");
+      fleet.advanceClock(1_000);
+      mergeBatches(ben, fleet.commitBatch(ana, UPDATE_SQL));
+      mergeBatches(ben, cloneBatch);
+    }
+    ana.getSealedBatches().recordReceipt(1, Long.MAX_VALUE, 1, 1);
+    new AppliedBatches(ben.getDatabase()).advanceVector(Map.of(1L, 1L));
+    collectClocksAfter(ana, 11);
+    Path snapshotFile = directory.resolve("snapshot.db");
+    ben.writeSnapshot(snapshotFile);
+
+    if (isRebuild) {
+      ana.rebuildFromSnapshot(snapshotFile, () -> {});
+    } else {
+      ana.mergeSnapshot(snapshotFile);
+    }
+
+    assertThat(queryRows(ana, "SELECT state FROM job WHERE id = 2")).containsExactly("'cloned'");
+    assertThat(queryRows(ana, "SELECT site_row FROM syncline_differences")).isEmpty();
   }
 
   private void checkCloneOverwrite(Consumer<Replica> delivery) {

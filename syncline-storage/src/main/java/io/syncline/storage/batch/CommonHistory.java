@@ -19,13 +19,8 @@ public final class CommonHistory {
   private final Map<Integer, Long> otherClocks;
   private final boolean hasOldEdits;
 
-  /** Each replica must have merged the edits whose clocks the other has collected. */
-  public CommonHistory(Database site, Database other) {
-    this(site, other, true);
-  }
-
   /**
-   * Like {@link #CommonHistory(Database, Database)}.
+   * Each replica must have merged the edits whose clocks the other has collected.
    *
    * @param hasOldEdits false if {@code other} may have edits before the horizon of {@code site}
    *     that {@code site} lacks
