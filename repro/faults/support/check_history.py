@@ -99,6 +99,41 @@ class Checker:
             return None
         return advance_time - 1
 
+    def find_hidden_correction(self, transaction: dict) -> float | None:
+        """If a suspension hid the correction of a fast clock, edits until the next complete round may move back
+        (CLOCK-2). Return that suspension's time, or None if the site's readings locate the correction."""
+        time, site = transaction["edit_time"], transaction["site"]
+        clock_events = [event for event in self.find_events("clock", site) if event["time"] < time]
+        if len(clock_events) < 2:
+            return None
+        error, correction = clock_events[-2:]
+        rounds = self.find_events("round", site)
+        if error["skew_s"] <= 0 or any(
+            event["code"] in (0, 5) and correction["time"] < event["start"] and event["time"] < time for event in rounds
+        ):
+            return None
+        site_transactions = [other for other in self.transactions.values() if other["site"] == site]
+        refusal_times = [
+            event["start"] for event in rounds if event["code"] == 3 and error["time"] < event["time"] < time
+        ]
+        if not refusal_times:
+            return None
+        last_fast_time = max(
+            refusal_times
+            + [other["edit_time"] for other in site_transactions if other["skew_s"] > 2 and other["edit_time"] < time]
+        )
+        first_correct_time = min(
+            other["edit_time"] for other in site_transactions if other["edit_time"] > correction["time"]
+        )
+        advance_times = [
+            event["time"]
+            for event in self.find_events("advance")
+            if last_fast_time < event["time"] < first_correct_time
+        ]
+        if not advance_times or self.plan["days"] * 86400 / self.plan["day_steps"] < error["skew_s"]:
+            return None
+        return advance_times[-1] - 1
+
     def load_transactions(self) -> None:
         for site, records in self.histories.items():
             for record in records:
@@ -133,7 +168,7 @@ class Checker:
             skew_s = transaction["skew_s"]
             if abs(skew_s) > 2:  # The documented tolerance of a restamped edit. An edit in doubt can keep a slow time.
                 low, high = low - 10 + min(skew_s, 0), high + (skew_s + 1 if 0 < skew_s <= 300 else 3)
-            elif start_time := self.find_doubt_start(transaction):
+            elif start_time := self.find_doubt_start(transaction) or self.find_hidden_correction(transaction):
                 low = start_time
             for author, (_, maximum) in transaction["seen"].items():
                 high = max(high, self.transactions.get((author, maximum), {}).get("high", NEVER) + 1e-5)
