@@ -20,6 +20,9 @@ import java.util.function.Consumer;
 
 /** Makes the tables show unsealed edits that were carried over from another file of the site. */
 public final class UnsentWork {
+  /** Bounds the decoded row clocks that a {@link SeenRowTransfer} holds. */
+  private static final int CHUNK_ROW_COUNT = 500;
+
   private final MergeStores stores;
 
   UnsentWork(MergeStores stores) {
@@ -54,16 +57,20 @@ public final class UnsentWork {
     long offset = stores.outbox.getLastSequence() - previous.stores.outbox.getLastSequence();
     runWithIndex(
         () -> {
-          SeenRowTransfer transfer = new SeenRowTransfer(stores.database, table, backupSequence);
-          transfer.readBackupVersions(keys, stores.unsealedRows);
-          SnapshotConflicts.examineEditedRows(
-              previous.stores.database,
-              table,
-              keys,
-              stores.unsealedRows,
-              stores.getConflictContext(),
-              new SqlInternalRowWriter(stores.database));
-          transfer.prependBackupVersions(offset);
+          for (int start = 0; start < keys.size(); start += CHUNK_ROW_COUNT) {
+            List<RowKey> chunkKeys =
+                keys.subList(start, Math.min(keys.size(), start + CHUNK_ROW_COUNT));
+            SeenRowTransfer transfer = new SeenRowTransfer(stores.database, table, backupSequence);
+            transfer.readBackupVersions(chunkKeys, stores.unsealedRows);
+            SnapshotConflicts.examineEditedRows(
+                previous.stores.database,
+                table,
+                chunkKeys,
+                stores.unsealedRows,
+                stores.getConflictContext(),
+                new SqlInternalRowWriter(stores.database));
+            transfer.prependBackupVersions(offset);
+          }
         });
   }
 
