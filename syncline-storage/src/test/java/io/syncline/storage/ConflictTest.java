@@ -326,6 +326,29 @@ class ConflictTest {
         .containsExactly("'" + expectedName + "'");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsDuplicateRowsWhoseReplacementReusesADeletedKey(boolean isDeleteSealed) {
+    String insertSql = "INSERT INTO split(id, job_id, cents) VALUES (12, 1, 5)";
+    mergeBatches(ben, fleet.commitBatch(ana, insertSql));
+    Batch replacement =
+        fleet.commitBatch(
+            ana, "DELETE FROM split; INSERT INTO split(id, job_id, cents) VALUES (13, 1, 5)");
+    List<Batch> batches = new ArrayList<>();
+    fleet.executeSql(ben, "DELETE FROM split WHERE id = 1");
+    if (isDeleteSealed) {
+      batches.add(sealBatch(ben));
+    }
+    batches.add(fleet.commitBatch(ben, "DELETE FROM split WHERE id = 12; " + insertSql));
+
+    mergeBatches(ana, batches.toArray(Batch[]::new));
+    mergeBatches(ben, replacement);
+
+    for (Replica replica : List.of(ana, ben)) {
+      assertThat(listConflicts(replica)).anyMatch(entry -> entry.contains("duplicate_rows"));
+    }
+  }
+
   @Test
   void listsChildrenThatTwoSitesReplaced() {
     String sql =

@@ -211,6 +211,7 @@ public final class ConcurrentDeletes {
         .anyMatch(
             cell ->
                 cell.timestamp().equals(row.insertTime())
+                    && cell.replacedTime().isAfter(row.deleteTime())
                     && !cell.replacedTime().equals(ReplacedTime.UNKNOWN)
                     && !ReplacedTime.isMissingRow(cell.replacedTime()));
   }

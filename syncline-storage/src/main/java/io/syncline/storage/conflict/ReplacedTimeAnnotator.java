@@ -136,7 +136,7 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
         .filter(
             row -> {
               RowState clock = cursor.findClock(row.key());
-              return clock == null || !clock.isVisible();
+              return clock == null || !clock.isVisible() || row.deleteTime() != null;
             })
         .mapToLong(row -> Objects.requireNonNull(row.insertTime()).clock())
         .sorted()
