@@ -6,6 +6,7 @@ import static io.syncline.storage.ReplicaFixture.sealBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.salvage.ReplicaSalvage;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
@@ -110,6 +111,35 @@ class RestoredConflictTest {
       mergeBatches(restored, winner);
 
       assertThat(queryRows(restored, CONFLICT_SQL)).containsExactly("'lost','overwritten'");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE job SET note = 'replaced', state = 'lost state'",
+        "UPDATE job SET note = 'replaced'; UPDATE job SET state = 'lost state'"
+      })
+  void omitsBackupEditThatACopiedBatchHasFolded(String backupSql) {
+    fleet.executeSql(laptop, backupSql);
+    writeBackup();
+    fleet.commitBatch(laptop, "UPDATE job SET note = 'lost'");
+    Batch winner = fleet.commitBatch(other, "UPDATE job SET note = 'winner', state = 'winner'");
+    mergeBatches(laptop, winner);
+    fleet.commitBatch(laptop, "UPDATE job SET note = 'done'");
+
+    try (Replica restored = restoreBackup()) {
+      restored
+          .getDatabase()
+          .runInTransaction(
+              () ->
+                  new RestoredEdits(restored.getDatabase())
+                      .recordEdits(restored.getOutbox(), fleet.getEpochMillis()));
+      restored.sealEdits();
+      mergeBatches(restored, winner);
+
+      assertThat(queryRows(restored, CONFLICT_SQL))
+          .containsExactlyInAnyOrder("'lost','overwritten'", "'lost state','overwritten'");
     }
   }
 

@@ -322,6 +322,14 @@ public final class ConflictDetector {
         continue;
       }
       Loss loss = rules.classifyWrite(writes.get(index), unsealedEdits);
+      if (isSeal
+          && index >= knownCount
+          && loss != null
+          && restoredEdits.mayBeSealedByCopy(time)
+          && rules.hasFoldedSuccessor(
+              writes.get(index).cell(), sealedRows.listFoldedChanges(key, time))) {
+        continue; // A copied batch has replaced the edit, although the clock no longer shows that.
+      }
       if (index >= knownCount
           && loss != null
           && loss.kind() == Conflict.Kind.UNDETERMINED

@@ -206,6 +206,12 @@ final class ConflictRules {
         && !winnerTime.isAfter(later.replacedTime);
   }
 
+  /** Returns whether {@code cell} was folded into a later write or DELETE in {@code sealedRows}. */
+  boolean hasFoldedSuccessor(Cell cell, List<RowState> sealedRows) {
+    return listLaterWrites(cell, sealedRows).stream()
+        .anyMatch(later -> foldedEdits.isFoldedInto(cell.timestamp(), later.time));
+  }
+
   /** Release 0.1.0 does not say what a write replaced. */
   private boolean lacksReplacedTime(LaterWrite later) {
     return !isSnapshot

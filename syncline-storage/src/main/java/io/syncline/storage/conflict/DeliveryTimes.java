@@ -197,6 +197,12 @@ public final class DeliveryTimes {
 
   /** Returns the sequence of the retained batch with {@code writeTime}, or 0. */
   static long findSequence(Database database, Timestamp writeTime) {
+    return findSequence(database, writeTime, false);
+  }
+
+  /** With {@code acceptsNextBatch}, a {@code writeTime} outside all batches gives the next one. */
+  static long findSequence(Database database, Timestamp writeTime, boolean acceptsNextBatch) {
+    long nextSequence = 0;
     long low = database.queryLong("SELECT min(sequence) FROM _syncline_sealed");
     long high = database.queryLong("SELECT max(sequence) FROM _syncline_sealed");
     while (high > 0 && low <= high) {
@@ -209,6 +215,7 @@ public final class DeliveryTimes {
                   middle)
               .orElseThrow();
       if (writeTime.clock() < header.minClock()) {
+        nextSequence = header.sequence();
         high = middle - 1;
       } else if (writeTime.clock() > header.maxClock()) {
         low = header.sequence() + 1;
@@ -216,7 +223,7 @@ public final class DeliveryTimes {
         return header.sequence();
       }
     }
-    return 0;
+    return acceptsNextBatch ? nextSequence : 0;
   }
 
   private static BatchHeader readHeader(Statement row) {

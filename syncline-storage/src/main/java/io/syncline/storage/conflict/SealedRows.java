@@ -27,11 +27,22 @@ final class SealedRows {
 
   /** Returns the changes of {@code key} in the batch that has {@code time}. */
   List<RowState> listChanges(RowKey key, Timestamp time) {
-    long sequence = DeliveryTimes.findSequence(database, time);
+    return listChanges(key, DeliveryTimes.findSequence(database, time));
+  }
+
+  private List<RowState> listChanges(RowKey key, long sequence) {
     if (sequence == 0 || (heapBytes > MAX_HEAP_BYTES && !rowsBySequence.containsKey(sequence))) {
       return List.of();
     }
     return rowsBySequence.computeIfAbsent(sequence, this::readRows).getOrDefault(key, List.of());
+  }
+
+  /**
+   * Also reads the first batch after {@code time}, because a batch's clock range omits folded
+   * edits.
+   */
+  List<RowState> listFoldedChanges(RowKey key, Timestamp time) {
+    return listChanges(key, DeliveryTimes.findSequence(database, time, true));
   }
 
   private Map<RowKey, List<RowState>> readRows(long sequence) {
