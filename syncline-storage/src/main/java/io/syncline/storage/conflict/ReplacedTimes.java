@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplacedTimes {
   private ReplacedTimes() {}
 
-  /** Returns {@code merged} with the later replaced times of the cells that it has superseded. */
+  /** Returns {@code merged} with the later replaced times of its superseded cells and DELETEs. */
   public static RowState inheritTimes(
       RowState merged, @Nullable RowState clock, List<RowState> changes) {
     if (clock == null && changes.size() == 1) {
@@ -35,14 +35,25 @@ public final class ReplacedTimes {
     RowState row = merged;
     for (Cell loser : source.cells()) {
       Timestamp time = loser.replacedTime();
-      if (time.clock() != 0 && time.siteId() != 0) {
+      if (isWriteTime(time)) {
         row =
             loser.timestamp().isAfter(row.deleteTime())
                 ? raiseCellTime(row, loser.columnId(), time)
                 : raiseDeletedTime(row, loser.columnId(), time);
       }
     }
+    if (source.deleteTime() != null && row.deleteTime() != null) {
+      for (ColumnTime column : source.deletedRow().columnTimes()) {
+        if (isWriteTime(column.time())) {
+          row = raiseDeletedTime(row, column.columnId(), column.time());
+        }
+      }
+    }
     return row;
+  }
+
+  private static boolean isWriteTime(Timestamp time) {
+    return time.clock() != 0 && time.siteId() != 0;
   }
 
   /** Returns whether {@code time} follows every write that the edit can have replaced. */
