@@ -4,9 +4,8 @@
 Trigger: `serve` restarts between the two refusals. The depot's clock is corrected overnight.
 """
 
-from support import HOUR_S, run_sync, stop_server
+from support import HOUR_S, check_later_edit_wins, refuse_rebooted_device, run_sync, stop_server
 from fleet import Fleet, run_scenario
-from wrong_refusals import check_later_edit_wins, refuse_rebooted_device
 
 
 def restart_between_refusals(fleet: Fleet, is_control: bool) -> None:

@@ -4,9 +4,8 @@
 Trigger: the laptop reboots before its next sync. A reboot has corrected the depot's clock.
 """
 
-from support import HOUR_S, run_sync, stop_server
+from support import HOUR_S, check_later_edit_wins, commit_edits, create_stopped_fleet, run_sync, stop_server
 from fleet import Fleet, run_scenario
-from wrong_refusals import check_later_edit_wins, commit_edits, create_stopped_fleet
 
 
 def reboot_after_wrong_refusal(fleet: Fleet, is_control: bool) -> None:

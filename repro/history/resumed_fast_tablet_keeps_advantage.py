@@ -6,9 +6,8 @@ has the error too. Two laptops agree with the depot after the refusal, and then 
 In the control the error is a step of the wall clock alone.
 """
 
-from support import HOUR_S, run_sync, stop_server
+from support import HOUR_S, check_later_edit_wins, commit_edits, create_stopped_fleet, run_sync, stop_server
 from fleet import Fleet, run_scenario
-from wrong_refusals import check_later_edit_wins, commit_edits, create_stopped_fleet
 
 
 def resume_with_fast_clock(fleet: Fleet, is_control: bool) -> None:

@@ -5,9 +5,8 @@ Trigger: overnight a second tablet boots one hour fast, and the correct only dep
 an hour. In the control the second tablet does not sync under its error.
 """
 
-from support import HOUR_S, run_sync
+from support import HOUR_S, check_later_edit_wins, commit_edits, create_stopped_fleet, run_sync
 from fleet import Fleet, run_scenario
-from wrong_refusals import check_later_edit_wins, commit_edits, create_stopped_fleet
 
 
 def refuse_two_tablets(fleet: Fleet, is_control: bool) -> None:

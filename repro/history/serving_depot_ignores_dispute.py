@@ -5,9 +5,8 @@ Trigger: `sync` at the stopped headquarters meets a depot that booted two hours 
 In the control a second `sync` precedes `serve`.
 """
 
-from support import DAY_S, HOUR_S, NOTE_SQL, run_sync
+from support import DAY_S, HOUR_S, NOTE_SQL, check_later_edit_wins, commit_edits, create_stopped_fleet, run_sync
 from fleet import Fleet, run_scenario, wait_until
-from wrong_refusals import check_later_edit_wins, commit_edits, create_stopped_fleet
 
 
 def serve_after_wrong_refusal(fleet: Fleet, is_control: bool) -> None:

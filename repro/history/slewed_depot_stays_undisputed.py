@@ -5,9 +5,8 @@ Trigger: chrony slews the slow depot at its default rate, so a device that syncs
 is ten minutes smaller. In the control the slewing starts after that sync.
 """
 
-from support import DAY_S, HOUR_S, MINUTE_S, run_sync
+from support import DAY_S, HOUR_S, MINUTE_S, check_later_edit_wins, refuse_rebooted_device, run_sync
 from fleet import Fleet, run_scenario
-from wrong_refusals import check_later_edit_wins, refuse_rebooted_device
 
 
 def slew_between_refusals(fleet: Fleet, is_control: bool) -> None:

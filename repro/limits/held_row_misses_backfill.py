@@ -4,7 +4,7 @@
 Trigger: a migration fills a new column with a constant before `compare --keep site`.
 """
 
-from held_rows import migrate_held_row
+from support import migrate_held_row
 from fleet import Fleet, run_scenario
 
 

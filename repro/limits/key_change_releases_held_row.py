@@ -4,7 +4,7 @@
 Trigger: a migration recomputes the table's key before `compare --keep site`.
 """
 
-from held_rows import migrate_held_row
+from support import migrate_held_row
 from fleet import Fleet, check_true, run_scenario
 
 MIGRATION_SQL = """

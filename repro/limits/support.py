@@ -12,6 +12,9 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, PromiseViolation, SetupError, get_class_path, wait_until
 from history.support import DAY_S, NOTE_SQL, MachineClocks, run_sync, stop_server
 
+PART_SCHEMA_SQL = (
+    "CREATE TABLE part(id TEXT PRIMARY KEY, quantity) WITHOUT ROWID; INSERT INTO part VALUES ('valve-2', 5);"
+)
 READING_COUNT = 2000
 READING_SCHEMA_SQL = "CREATE TABLE reading(id INTEGER PRIMARY KEY, amount INTEGER); INSERT INTO reading VALUES " + (
     ", ".join(f"({key}, 1)" for key in range(READING_COUNT)) + ";"
@@ -127,3 +130,36 @@ def check_saves_during_sync(fleet: Fleet, site: str) -> dict[str, object]:
                 raise PromiseViolation(f"a save with busy_timeout=3000 failed: {error}; sync={sync.result()}")
             time.sleep(0.1)
         return sync.result()
+
+
+def hold_missing_row(fleet: Fleet) -> None:
+    """The device a rebuilds from a snapshot in which one bit of the key 'valve-2' has flipped."""
+    fleet.start_headquarters(PART_SCHEMA_SQL)
+    fleet.add_depot("north")
+    fleet.add_devices("a")
+    fleet.sync_all("north")
+    for depot in "north", "hq":
+        stop_server(fleet, depot)
+    fleet.query_rows("hq", "PRAGMA wal_checkpoint(TRUNCATE)")
+    database_file = fleet.root / "hq/data.db"
+    database_file.write_bytes(database_file.read_bytes().replace(b"valve-2", b"valve-3"))
+    fleet.start_server("hq")
+    fleet.run_command("revoke", "hq", "north")
+    run_sync(fleet, "a", expected_code=1)
+    check_rebuilt(fleet, "a")
+
+
+def restore_held_row(fleet: Fleet) -> object:
+    """Run `compare --keep site`, and return the exit code of the next sync."""
+    fleet.run_command("compare", "a", "--keep", "site", expected_code=None)
+    return run_sync(fleet, "a", expected_code=None)["exit_code"]
+
+
+def migrate_held_row(fleet: Fleet, is_control: bool, migration_sql: str) -> object:
+    """Restore the row after the migration, or with `is_control` before it. Return the last sync's exit code."""
+    hold_missing_row(fleet)
+    if is_control:
+        restore_held_row(fleet)
+    fleet.publish_migration(migration_sql)
+    run_sync(fleet, "a", expected_code=None)
+    return restore_held_row(fleet)
