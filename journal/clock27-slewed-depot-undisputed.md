@@ -6,8 +6,6 @@
 
 **Cause.** Two devices disputed a clock only if their offsets were within five minutes. Slewing had changed the offset by ten.
 
-**Fix.** `ClockDisputes` also accepts a decrease that slewing explains, unless another site agreed with the depot between the refusals.
+**Attempt, undone.** `ClockDisputes` also accepted a decrease that slewing explains. That caused clock33: two fast devices give a correct depot the same readings. The bug is open.
 
-**Cost.** Two fast devices can dispute a correct, isolated depot in the same way, if the second is less fast.
-
-**Tests.** `repro/history/slewed_depot_stays_undisputed.py`, `RebootedClockTest`.
+**Test.** `repro/history/slewed_depot_stays_undisputed.py`, an expected failure.

@@ -6,8 +6,6 @@
 
 **Cause.** `ClockHistory` compared only unconfirmed refusals with the uptime, and a paused depot stays confirmed.
 
-**Fix.** A disputed refusal is void if its offset exceeds what the measured steps and slewing since the last passed check can have caused.
+**Attempt, undone.** A disputed refusal was void if the uptime ruled out its offset. That caused clock32: a resume from suspend can put the error into the uptime too. The bug is open.
 
-**Cost.** If that check is older than nine times the offset, a wrong time server can have slewed the laptop. The readings are then the same, and the laptop still counts as fast.
-
-**Tests.** `repro/history/disputed_refusal_counts_after_reboot.py`.
+**Test.** `repro/history/disputed_refusal_counts_after_reboot.py`, an expected failure.

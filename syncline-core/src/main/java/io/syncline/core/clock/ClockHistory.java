@@ -51,8 +51,7 @@ public final class ClockHistory {
    * has the same one. Otherwise it does not count if it is dated before {@link #lastAcceptance}.
    */
   private ClockEvent confirmByUptime(ClockEvent event) {
-    if (lastAcceptance == null
-        || !(event.kind().isUnconfirmed() || isRefutedByUptime(lastAcceptance, event))) {
+    if (!event.kind().isUnconfirmed() || lastAcceptance == null) {
       return event;
     }
     OptionalLong predictedMillis = lastAcceptance.predictOffset(event.sample());
@@ -69,21 +68,6 @@ public final class ClockHistory {
         isConfirmed ? Kind.CONFIRMED_REFUSAL : Kind.UNCONFIRMED_REFUSAL,
         event.sample(),
         event.offsetMillis());
-  }
-
-  /**
-   * Returns whether {@code event} is a disputed refusal with a greater offset than steps and
-   * slewing since {@code acceptance} can have caused. A depot that was paused sends such a refusal.
-   */
-  private static boolean isRefutedByUptime(ClockEvent acceptance, ClockEvent event) {
-    long elapsedMillis = event.sample().uptime().millis() - acceptance.sample().uptime().millis();
-    return event.kind() == Kind.REFUSAL
-        && event.offsetMillis() > 0
-        && acceptance.predictOffset(event.sample()).stream()
-            .map(predictedMillis -> event.offsetMillis() - predictedMillis - MAX_SKEW_MILLIS)
-            .anyMatch(
-                excessMillis ->
-                    excessMillis > 0 && !ClockSample.canSlew(excessMillis, elapsedMillis));
   }
 
   /**

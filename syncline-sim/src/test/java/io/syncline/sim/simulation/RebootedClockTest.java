@@ -164,8 +164,8 @@ class RebootedClockTest extends SimulatedFleetTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"restart, 120", "reboot, 120", "reboot, 110"})
-  void secondDeviceDisputesRefusalOfEarlierProcess(String fault, int secondErrorMinutes) {
+  @ValueSource(strings = {"restart", "reboot"})
+  void secondDeviceDisputesRefusalOfEarlierProcess(String fault) {
     fleet.skipTime(Duration.ofHours(12));
     rebootSite(tablet, Duration.ZERO);
     rebootSite(laptop, Duration.ZERO);
@@ -180,7 +180,7 @@ class RebootedClockTest extends SimulatedFleetTestBase {
       fleet.startSite(headquarters);
     } else {
       fleet.skipTime(TWO_HOURS);
-      rebootSite(headquarters, Duration.ofMinutes(-secondErrorMinutes));
+      rebootSite(headquarters, TWO_HOURS.negated());
     }
     assertThatThrownBy(() -> syncDevice(laptop)).isInstanceOf(ClockSkewException.class);
     fleet.getScheduler().runFor(10_000);
@@ -204,7 +204,7 @@ class RebootedClockTest extends SimulatedFleetTestBase {
       syncDevice(phone);
     }
     fleet.getScheduler().runFor(10_000);
-    rebootSite(headquarters, Duration.ZERO);
+    rebootHeadquartersAfterOutage();
     refuseFastTablet(headquarters);
     fleet.getScheduler().runFor(10_000);
     rebootHeadquartersAfterOutage();

@@ -93,11 +93,15 @@ class RestampingTest extends RestampingTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void countsDisputedRefusalAfterRebootUnlessUptimeRefutesIt(int errorHours) {
+  @ValueSource(booleans = {false, true})
+  void countsDisputedRefusalAfterReboot(boolean hasUptimeError) {
     sealEdits();
     clock.advanceTime(12 * HOUR);
-    clock.setError(errorHours * HOUR);
+    if (hasUptimeError) {
+      clock.slewClock(2 * HOUR);
+    } else {
+      clock.setError(2 * HOUR);
+    }
     commitEdit();
     outbox.recordProvisionalRefusal(2 * HOUR, Kind.REFUSAL, readDepotClock());
     clock.advanceTime(12 * HOUR);

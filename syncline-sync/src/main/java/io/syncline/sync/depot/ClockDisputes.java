@@ -108,17 +108,12 @@ final class ClockDisputes {
   }
 
   /**
-   * Returns whether two devices can have one time. Slewing can have reduced this depot's error
-   * between their refusals.
+   * Returns whether two devices have one offset. A decrease does not count as slewing of this
+   * depot's clock, because two fast devices with unrelated errors cause it too.
    */
   private static boolean confirmsOffset(RefusedDevice earlier, RefusedDevice later) {
-    long decreaseMillis = earlier.offsetMillis() - later.offsetMillis();
     return earlier.siteId() != later.siteId()
-        && (Math.abs(decreaseMillis) <= Clock.MAX_SKEW_MILLIS
-            || (decreaseMillis > 0
-                && ClockSample.canSlew(
-                    decreaseMillis - Clock.MAX_SKEW_MILLIS,
-                    later.wallMillis() - earlier.wallMillis())));
+        && Math.abs(earlier.offsetMillis() - later.offsetMillis()) <= Clock.MAX_SKEW_MILLIS;
   }
 
   /** Returns whether this depot's clock has had the time of {@code refused} since a restart. */
