@@ -219,6 +219,41 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
     assertThat(listLastingWarnings(laptop)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE job ADD unit; UPDATE job SET unit = 'piece'",
+        "ALTER TABLE job ADD unit DEFAULT 'PIECE'; UPDATE job SET unit = lower(unit)",
+        "ALTER TABLE job ADD unit DEFAULT 'piece'"
+      })
+  void keepingSiteBackfillsHeldRow(String migrationSql) {
+    rebuildFromDamagedSnapshot("DELETE FROM job WHERE id = 'a'");
+    migrateLaptop(migrationSql);
+
+    applyToHeldRows(RowRepair.Action.REPLICATE_HELD);
+
+    assertThat(queryStrings(laptop, "SELECT state || ' ' || quote(unit) FROM job WHERE id = 'a'"))
+        .containsExactly("value-0 'piece'");
+  }
+
+  @Test
+  void warnsOfHeldRowAfterKeyChangeUntilDepotIsKept() {
+    rebuildFromDamagedSnapshot("DELETE FROM job WHERE id = 'a'");
+    migrateLaptop(
+        """
+        CREATE TABLE new_job(id TEXT NOT NULL PRIMARY KEY, state TEXT);
+        INSERT INTO new_job SELECT upper(id), state FROM job;
+        DROP TABLE job;
+        ALTER TABLE new_job RENAME TO job""");
+
+    fleet.awaitResult(laptop.compareContents(Resolution.KEEP_SITE, headquarters));
+    assertThat(listLastingWarnings(laptop)).singleElement().asString().contains("--keep depot");
+    assertThat(readDifferences(laptop)).containsExactly("job ['a'] 0 \"state\" = 'value-0'");
+
+    assertThat(keepDepotRows(laptop).problem()).isNull();
+    assertThat(readDifferences(laptop)).containsExactly("job ['a'] 1 \"state\" = 'value-0'");
+  }
+
   @Test
   void rebuildHoldsNoDeletedOrUnsentRow() {
     commitSql(headquarters, "DELETE FROM job WHERE id = 'a'");

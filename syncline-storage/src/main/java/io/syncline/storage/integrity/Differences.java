@@ -132,13 +132,12 @@ public final class Differences {
 
   /** Returns the unresolved and the suspected rows of the live tables. */
   public List<RowReference> listUnresolved(Catalog catalog) {
-    return listRows(catalog, -1, 0);
+    return listRows(catalog.getLiveTables(), -1, 0);
   }
 
   private List<RowReference> listRows(
-      Catalog catalog, long minRepairedMillis, long maxRepairedMillis) {
-    Set<Integer> liveTableIds =
-        catalog.getLiveTables().stream().map(Table::getId).collect(Collectors.toSet());
+      List<Table> tables, long minRepairedMillis, long maxRepairedMillis) {
+    Set<Integer> tableIds = tables.stream().map(Table::getId).collect(Collectors.toSet());
     return database
         .queryList(
             "SELECT table_id, row_key FROM _syncline_difference WHERE repaired_millis BETWEEN ? AND ?",
@@ -146,19 +145,22 @@ public final class Differences {
             minRepairedMillis,
             maxRepairedMillis)
         .stream()
-        .filter(row -> liveTableIds.contains(row.tableId()))
+        .filter(row -> tableIds.contains(row.tableId()))
         .toList();
   }
 
   /** Describes the unresolved differences, with the remedy. */
   public Optional<String> findProblem(Catalog catalog) {
-    return Stream.concat(
-            describeDifferingRows(catalog).stream(), describeHeldRows(catalog).stream())
+    return Stream.of(
+            describeDifferingRows(catalog),
+            describeHeldRows(catalog),
+            describeHeldRowsOfDroppedTables(catalog))
+        .flatMap(Optional::stream)
         .reduce((first, second) -> first + "; " + second);
   }
 
   private Optional<String> describeHeldRows(Catalog catalog) {
-    List<RowReference> rows = listRows(catalog, HELD_ROW_STATE, HELD_ROW_STATE);
+    List<RowReference> rows = listRows(catalog.getLiveTables(), HELD_ROW_STATE, HELD_ROW_STATE);
     return rows.stream()
         .findFirst()
         .map(
@@ -170,8 +172,22 @@ public final class Differences {
                     first.key()));
   }
 
+  private Optional<String> describeHeldRowsOfDroppedTables(Catalog catalog) {
+    List<Table> droppedTables = catalog.getTables().stream().filter(Table::isDropped).toList();
+    List<RowReference> rows = listRows(droppedTables, HELD_ROW_STATE, HELD_ROW_STATE);
+    return rows.stream()
+        .findFirst()
+        .map(
+            first ->
+                Text.format(
+                    "a snapshot has replaced this site's values in %s (first in table %s at key %.200s), and a migration has since changed that table's key or dropped it; write the values that you need from the view syncline_differences, then run 'syncline compare DIR --keep depot'",
+                    formatRowCount(rows.size()),
+                    catalog.getTable(first.tableId()).getName(),
+                    first.key()));
+  }
+
   private Optional<String> describeDifferingRows(Catalog catalog) {
-    List<RowReference> rows = listRows(catalog, 0, 0);
+    List<RowReference> rows = listRows(catalog.getLiveTables(), 0, 0);
     return rows.stream()
         .findFirst()
         .map(

@@ -59,10 +59,18 @@ final class HeldValueDeriver {
     return values;
   }
 
-  /** Returns the values of the key, of hidden cells, and of hidden columns with a live copy. */
+  /**
+   * Returns the values of the key, of hidden cells, and of hidden columns with a live copy. In a
+   * missing row, each other column without a derivation has its default.
+   */
   private static Map<Integer, Value> readSourceValues(RowVersion row) {
     Table table = row.table();
     Map<Integer, Value> values = new HashMap<>();
+    if (row.values() == null) {
+      table.getColumns().stream()
+          .filter(column -> column.derivation() == null)
+          .forEach(column -> values.put(column.id(), column.getFallbackValue()));
+    }
     List<Value> keyValues = row.key().getValues();
     for (int index = 0; index < keyValues.size(); index++) {
       values.put(table.getKeyColumns().get(index).id(), keyValues.get(index));

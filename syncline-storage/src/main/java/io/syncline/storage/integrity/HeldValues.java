@@ -168,12 +168,16 @@ public final class HeldValues {
 
   /** Returns the rows of live tables that have held values. */
   public List<RowReference> listRows(Catalog catalog) {
+    return listRows(catalog, /* isTableDropped= */ false);
+  }
+
+  private List<RowReference> listRows(Catalog catalog, boolean isTableDropped) {
     return database
         .queryList(
             "SELECT DISTINCT table_id, row_key " + RECORDS_SQL,
             row -> new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))))
         .stream()
-        .filter(row -> !catalog.getTable(row.tableId()).isDropped())
+        .filter(row -> catalog.getTable(row.tableId()).isDropped() == isTableDropped)
         .toList();
   }
 
@@ -197,12 +201,16 @@ public final class HeldValues {
       return row;
     }
     List<Column> columns = row.table().getCellColumns();
+    Map<Integer, Value> derivedValues = HeldValueDeriver.deriveValues(row, heldValues);
     List<Value> values =
         new ArrayList<>(
             row.values() != null
                 ? row.values()
-                : columns.stream().map(Column::getFallbackValue).toList());
-    Map<Integer, Value> derivedValues = HeldValueDeriver.deriveValues(row, heldValues);
+                : columns.stream()
+                    .map(
+                        column ->
+                            derivedValues.getOrDefault(column.id(), column.getFallbackValue()))
+                    .toList());
     for (int columnId : heldValues.keySet()) {
       for (Column column : HeldValueDeriver.listDependentColumns(row, columnId)) {
         Value value = derivedValues.get(column.id());
@@ -274,6 +282,11 @@ public final class HeldValues {
   public void releaseValues(RowReference row, long nowMillis) {
     database.execute("DELETE " + ROW_RECORDS_SQL, row.tableId(), row.key().getBytes());
     new Differences(database).resolveHeldRow(row, nowMillis);
+  }
+
+  /** Releases the values of each table that a migration has dropped, or replaced for a new key. */
+  public void releaseDroppedTables(Catalog catalog, long nowMillis) {
+    listRows(catalog, /* isTableDropped= */ true).forEach(row -> releaseValues(row, nowMillis));
   }
 
   private List<Entry> listEntries(RowReference row) {

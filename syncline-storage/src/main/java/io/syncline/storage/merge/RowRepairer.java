@@ -92,6 +92,17 @@ public final class RowRepairer {
         });
   }
 
+  /** Runs {@link HeldValues#releaseDroppedTables} in one transaction. */
+  public void releaseDroppedTables() {
+    stores.connection.callInTransaction(
+        false,
+        () -> {
+          new HeldValues(database)
+              .releaseDroppedTables(stores.schema.getCatalog(), stores.clock.getEpochMillis());
+          return true;
+        });
+  }
+
   private boolean isUnchanged(RowVersion compared, Catalog catalog) {
     Table table = catalog.getTable(compared.table().getId());
     return !table.isDropped()

@@ -18,7 +18,10 @@ record HeldValueResolver(
         .submit(this::listDueRows)
         .thenCompose(
             rows -> {
-              CompletableFuture<Void> work = CompletableFuture.completedFuture(null);
+              CompletableFuture<Void> work =
+                  resolution == Resolution.KEEP_DEPOT
+                      ? writer.releaseDroppedTables()
+                      : CompletableFuture.completedFuture(null);
               for (RowReference row : rows) {
                 work = work.thenCompose(unused -> resolveRow(row));
               }

@@ -45,6 +45,13 @@ final class RepairWriter {
         .thenCompose(unused -> applyRepairs(repairs.subList(rowCount, repairs.size())));
   }
 
+  CompletableFuture<Void> releaseDroppedTables() {
+    return services
+        .getReplica()
+        .execute(replica -> replica.getRepairer().releaseDroppedTables())
+        .thenRun(() -> {});
+  }
+
   /** A write fails if a damaged value no longer matches its index entry. */
   private static MergeResult writeRows(Replica replica, List<RowRepair> repairs) {
     MergeResult result;
