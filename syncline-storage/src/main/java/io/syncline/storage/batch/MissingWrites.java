@@ -1,6 +1,7 @@
 package io.syncline.storage.batch;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -68,9 +69,11 @@ public final class MissingWrites {
         (tableId, row) -> {
           RowState missing = selectMissingWrites(tableId, row);
           if (missing.getMaxClock() != 0 && missingRows.size() < MAX_BUFFERED_ROW_COUNT) {
+            RowKey hashedKey = hashKey(row.key());
             missingRows.merge(
-                Map.entry(tableId, row.key()),
-                missing,
+                Map.entry(tableId, hashedKey),
+                new RowState(
+                    hashedKey, missing.insertTime(), missing.deleteTime(), missing.cells()),
                 (left, right) -> left.join(subtractWrites(right, left)));
           }
         });
@@ -80,12 +83,17 @@ public final class MissingWrites {
           merging.forEachRow(
               (tableId, row) ->
                   missingRows.computeIfPresent(
-                      Map.entry(tableId, row.key()),
+                      Map.entry(tableId, hashKey(row.key())),
                       (key, missing) -> subtractWrites(missing, row)));
         }
       }
     }
     return missingRows.values().stream().anyMatch(row -> row.getMaxClock() != 0);
+  }
+
+  /** Returns a substitute of fixed size for {@code key}, whose values cannot be decoded. */
+  private static RowKey hashKey(RowKey key) {
+    return RowKey.fromBytes(Hash.compute(key.getBytes()).toBytes());
   }
 
   private boolean isClockRetained(Table table, int columnId) {

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class PageMerge {
   private final MergeStores stores;
   private final DecodedBatches decoded;
+  private final List<List<TableInput>> groups;
   private final SpillBuffer buffer;
   private final Catalog catalog;
   private final String changeToken;
@@ -89,7 +90,8 @@ final class PageMerge {
     changeToken = precondition.changeToken();
     reconciledSequence = precondition.reconciledSequence();
     internalTables = InternalTable.readTables(stores.database);
-    rowClocks = new RowClocks(stores.database, PlanMemory.MAX_CLOCK_BYTES);
+    groups = PlanMemory.groupTables(decoded.getTables());
+    rowClocks = new RowClocks(stores.database, PlanMemory.computeMaxClockBytes(groups));
     outboxRows = new PageInternalRowWriter(internalTables, buffer);
   }
 
@@ -103,7 +105,6 @@ final class PageMerge {
       PageWriter pageWriter, long maxClock, Runnable bookkeeping, MergeResult result) {
     checkNoLocalTriggers();
     WalInspector inspector = stores.scheduler.getWalManager().getInspector();
-    List<List<TableInput>> groups = PlanMemory.groupTables(decoded.getTables());
     try (PageTransaction transaction = pageWriter.beginTransaction(this::indexUnsealedEdits)) {
       transaction.skipFinalSync(); // The log keeps the batches until Replica.makeDurable.
       transaction.setMaxRetainedRowCount(PlanMemory.getMaxRetainedRowCount(groups.size()));

@@ -30,7 +30,7 @@ final class PlanMemory {
 
   static final long MAX_EDIT_COUNT = (MAX_PLAN_BYTES - MAX_GROUP_BYTES) / RETAINED_BYTES_PER_EDIT;
 
-  /** Twice the estimate for the row clocks, which only those with hidden values exceed. */
+  /** Twice the estimate for the row clocks, which only hidden values and long keys exceed. */
   static final long MAX_CLOCK_BYTES = 2 * MAX_EDIT_COUNT * RETAINED_BYTES_PER_EDIT;
 
   /** The conflicts, dropped values and other internal rows, whose plans stay until the commit. */
@@ -80,6 +80,16 @@ final class PlanMemory {
    */
   static long getMaxRetainedRowCount(int groupCount) {
     return MAX_GROUP_BYTES / PLAN_BYTES_PER_ROW / (groupCount == 1 ? 1 : 6);
+  }
+
+  /** The row clocks repeat each key while the input of its group is still on the heap. */
+  static long computeMaxClockBytes(List<List<TableInput>> groups) {
+    long inputBytes =
+        groups.stream()
+            .mapToLong(group -> group.stream().mapToLong(TableInput::getByteCount).sum())
+            .max()
+            .orElse(0);
+    return Math.min(MAX_CLOCK_BYTES, Math.max(0, MAX_PLAN_BYTES - inputBytes));
   }
 
   /** Returns groups of tables that can be planned at once, each with its largest table first. */

@@ -30,6 +30,8 @@ final class Reconciler {
   /** Bounds memory: more rows are repaired in several passes. */
   private static final int MAX_CANDIDATE_ROW_COUNT = 50_000;
 
+  private static final long MAX_CANDIDATE_KEY_BYTES = 16 << 20;
+
   private static final int SCAN_ROW_COUNT = 1_000_000;
 
   private record RowId(int tableId, RowKey key) {}
@@ -104,14 +106,18 @@ final class Reconciler {
   /** Returns the sequence to continue after, or {@code Long.MAX_VALUE} at the end. */
   private long collectCandidateRows(long sequence, Map<RowId, ExpectedRow> candidateRows) {
     try (WriteReader reader = new WriteReader(database, catalog, sequence)) {
+      long keyByteCount = 0;
       CapturedWrite previous = null;
       CapturedWrite write = reader.readWrite();
       while (write != null) {
         CapturedWrite next = reader.readWrite();
         if (write.kind().isStart() ? !isExactStart(write, next) : !isPair(previous, write)) {
-          candidateRows.putIfAbsent(
-              new RowId(write.table().getId(), write.key()), new ExpectedRow());
-          if (candidateRows.size() == MAX_CANDIDATE_ROW_COUNT) {
+          RowId id = new RowId(write.table().getId(), write.key());
+          if (candidateRows.putIfAbsent(id, new ExpectedRow()) == null) {
+            keyByteCount += id.key().getBytes().length;
+          }
+          if (candidateRows.size() == MAX_CANDIDATE_ROW_COUNT
+              || keyByteCount >= MAX_CANDIDATE_KEY_BYTES) {
             return write.sequence();
           }
         }

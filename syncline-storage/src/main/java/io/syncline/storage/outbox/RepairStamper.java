@@ -2,7 +2,7 @@ package io.syncline.storage.outbox;
 
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.EditStamper;
-import io.syncline.core.row.RowKey;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.capture.RecordKind;
 import java.util.HashMap;
@@ -27,7 +27,8 @@ final class RepairStamper {
 
   private long countedSequence;
 
-  private record RowId(int tableId, RowKey key) {}
+  /** Has a fixed size, so that {@link #MAX_ROW_COUNT} bounds memory for keys of any length. */
+  private record RowId(int tableId, Hash keyHash) {}
 
   /**
    * A row's last unfinished start.
@@ -112,6 +113,6 @@ final class RepairStamper {
   }
 
   private static RowId toRowId(CapturedWrite write) {
-    return new RowId(write.table().getId(), write.key());
+    return new RowId(write.table().getId(), Hash.compute(write.key().getBytes()));
   }
 }

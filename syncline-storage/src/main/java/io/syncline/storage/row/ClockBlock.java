@@ -185,6 +185,10 @@ final class ClockBlock {
       return entries.getSize();
     }
 
+    int getLastKeyLength() {
+      return lastKeyLength;
+    }
+
     byte[] copyLastKey() {
       return Arrays.copyOf(lastKey, lastKeyLength);
     }

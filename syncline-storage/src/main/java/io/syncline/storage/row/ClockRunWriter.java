@@ -15,6 +15,11 @@ final class ClockRunWriter {
   /** Two blocks fill a 4 KiB page. See journal/row-clocks.md. */
   private static final int MAX_BLOCK_BYTES = 2_020;
 
+  /** The parent repeats a block's last key, so a block may grow to this many times its length. */
+  private static final long MIN_FANOUT = 16;
+
+  private static final int MAX_LONG_KEY_BLOCK_BYTES = 384 << 10;
+
   private final ToLongFunction<StoredBlock> blockSink;
   private final ClockBlock.Writer[] levels = new ClockBlock.Writer[MAX_HEIGHT + 1];
   private int height;
@@ -69,9 +74,14 @@ final class ClockRunWriter {
   }
 
   private void reserveBytes(int level, int entryBytes) {
-    if (level < MAX_HEIGHT && levels[level].getByteCount() + entryBytes > MAX_BLOCK_BYTES) {
+    if (level < MAX_HEIGHT && levels[level].getByteCount() + entryBytes > getMaxBlockBytes(level)) {
       finishBlock(level);
     }
+  }
+
+  private long getMaxBlockBytes(int level) {
+    long fanoutBytes = MIN_FANOUT * levels[level].getLastKeyLength();
+    return Math.max(MAX_BLOCK_BYTES, Math.min(MAX_LONG_KEY_BLOCK_BYTES, fanoutBytes));
   }
 
   private void finishBlock(int level) {
