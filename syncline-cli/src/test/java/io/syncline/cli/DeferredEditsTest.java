@@ -78,7 +78,9 @@ class DeferredEditsTest {
     commitAndAwaitReceipt("UPDATE job SET note = 'with receipt' WHERE id = 1");
     fleet.killNode(HEADQUARTERS);
     fleet.runCommand("sql", HEADQUARTERS, "UPDATE job SET note = 'unsealed' WHERE id = 2");
-    fleet.runCommand("restore", HEADQUARTERS, backupFile);
+    restoreAndRepublish("ALTER TABLE job ADD city TEXT;");
+    TestFleet.waitUntil(
+        "status advises an export", () -> readWarnings(HEADQUARTERS).contains("cannot send"));
     Path script = root.resolve("unsent.sql");
     String replacedName = HEADQUARTERS + "/replaced-1";
 
@@ -136,6 +138,10 @@ class DeferredEditsTest {
     fleet.publishMigration(lostSql);
     fleet.killNode(HEADQUARTERS);
     fleet.runCommand("sql", HEADQUARTERS, "UPDATE job SET state = 'done', note = 'saved'");
+    restoreAndRepublish(republishedSql);
+  }
+
+  private void restoreAndRepublish(String republishedSql) throws IOException {
     fleet.runCommand("restore", HEADQUARTERS, backupFile);
     Files.writeString(root.resolve("migrations/V2__change.sql"), republishedSql);
     fleet.runCommand(

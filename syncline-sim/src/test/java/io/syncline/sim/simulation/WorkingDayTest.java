@@ -63,7 +63,16 @@ class WorkingDayTest extends SimulatedFleetTestBase {
     fleet.getScheduler().runFor(1_000);
 
     assertThat(readJobs(depot)).hasSize(commitCount);
-    assertThat(laptop.getReplica().getSealedBatches().getChainHead().sequence()).isBetween(2L, 8L);
+    long burstSequence = laptop.getReplica().getSealedBatches().getChainHead().sequence();
+    assertThat(burstSequence).isBetween(2L, 8L);
+    commitJobs(laptop, 10, 700, depot);
+    assertThat(laptop.getReplica().getSealedBatches().getChainHead().sequence())
+        .isEqualTo(burstSequence + 10);
+
+    // Consecutive stalls of up to 400 ms can alone exceed the interval.
+    fleet.getScheduler().disableStalls();
+    fleet.getScheduler().runFor(700);
+    assertThat(readJobs(depot)).hasSize(commitCount);
     assertThat(commitJobs(laptop, 10, 700, depot)).isEqualTo(10);
   }
 

@@ -29,6 +29,7 @@ public final class Scheduler {
   private @Nullable WorkerPool workerPool;
   private long timeMicros;
   private long nextSequence;
+  private boolean hasStalls = true;
   private long executedEventCount;
 
   public Scheduler(long seed, long startEpochMillis) {
@@ -88,6 +89,15 @@ public final class Scheduler {
 
   long getTimeMicros() {
     return timeMicros;
+  }
+
+  /** Ends the random stalls of worker tasks. Their short delays remain. */
+  public void disableStalls() {
+    hasStalls = false;
+  }
+
+  boolean hasStalls() {
+    return hasStalls;
   }
 
   void scheduleAfterMicros(long delayMicros, Runnable task) {

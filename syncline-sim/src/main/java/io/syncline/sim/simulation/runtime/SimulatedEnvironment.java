@@ -154,7 +154,7 @@ public final class SimulatedEnvironment implements Environment {
     }
 
     private void scheduleHead() {
-      boolean isStalled = delayRandom.nextInt(TASKS_PER_STALL) == 0;
+      boolean isStalled = delayRandom.nextInt(TASKS_PER_STALL) == 0 && scheduler.hasStalls();
       scheduleTask(
           delayRandom.nextInt(isStalled ? MAX_STALL_MICROS : MAX_TASK_DELAY_MICROS), this::runHead);
     }

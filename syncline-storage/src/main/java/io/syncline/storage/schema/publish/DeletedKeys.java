@@ -3,9 +3,7 @@ package io.syncline.storage.schema.publish;
 import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
@@ -114,7 +112,7 @@ final class DeletedKeys {
 
   /** With {@code skipsEmptiedTable}, returns 0 if an earlier migration has emptied the table. */
   private long scanTombstones(Table table, boolean skipsEmptiedTable) {
-    Timestamp[] lastDeleteTime = {Timestamp.ZERO};
+
     long maxRowid =
         database.queryLong("SELECT max(rowid) FROM " + quoteIdentifier(table.getName()));
     LongAccumulator maxKey = new LongAccumulator(Math::max, 0);
@@ -123,10 +121,6 @@ final class DeletedKeys {
             table,
             RowKey.of(table, List.of(Value.ofInteger(maxRowid))),
             clock -> {
-              Timestamp deleteTime = clock.deleteTime();
-              if (deleteTime != null && deleteTime.isAfter(lastDeleteTime[0])) {
-                lastDeleteTime[0] = deleteTime;
-              }
               if (clock.key().getValues().get(0) instanceof Value.IntegerValue key
                   && key.value()
                       < KeyLayout.MIN_LARGE_KEY / 2) { // Deleting larger keys frees them.
@@ -134,9 +128,7 @@ final class DeletedKeys {
               }
               return true;
             });
-    return skipsEmptiedTable
-            && lastDeleteTime[0].siteId() == Migration.RESIDUAL_SITE_ID
-            && !hasRows(table)
+    return skipsEmptiedTable && table.getKeyReuseVersion() > 0 && !hasRows(table)
         ? 0
         : maxKey.get();
   }

@@ -87,9 +87,12 @@ final class PlainScriptRun {
 
   /** Merges do not advance the AUTOINCREMENT counter. */
   private void raiseCounter(Table table, long maxKey) {
-    if (database.execute(
-            "UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = ?", maxKey, table.getName())
-        == 0) {
+    if (maxKey > 0
+        && database.execute(
+                "UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = ?",
+                maxKey,
+                table.getName())
+            == 0) {
       database.execute("INSERT INTO sqlite_sequence VALUES (?, ?)", table.getName(), maxKey);
     }
   }
