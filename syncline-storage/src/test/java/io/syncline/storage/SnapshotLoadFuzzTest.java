@@ -83,9 +83,19 @@ class SnapshotLoadFuzzTest {
     runSeeds();
   }
 
+  @Test
+  @ExpectedFailure("conf50")
+  void sealsSameReplacementFlagsAfterEitherLoad() throws IOException {
+    runSeeds(28, 1);
+  }
+
   private void runSeeds() throws IOException {
-    int seedCount = Integer.getInteger("snapshots.seedCount", 10);
-    int firstSeed = Integer.getInteger("snapshots.firstSeed", 0);
+    runSeeds(
+        Integer.getInteger("snapshots.firstSeed", 0),
+        Integer.getInteger("snapshots.seedCount", 10));
+  }
+
+  private void runSeeds(int firstSeed, int seedCount) throws IOException {
     for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       try (ReplicaFixture fixture = new ReplicaFixture(directory)) {

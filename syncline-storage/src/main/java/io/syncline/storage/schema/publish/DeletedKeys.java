@@ -3,7 +3,9 @@ package io.syncline.storage.schema.publish;
 import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
@@ -115,12 +117,17 @@ final class DeletedKeys {
 
     long maxRowid =
         database.queryLong("SELECT max(rowid) FROM " + quoteIdentifier(table.getName()));
+    Timestamp[] lastDeleteTime = {Timestamp.ZERO};
     LongAccumulator maxKey = new LongAccumulator(Math::max, 0);
     new RowClocks(database)
         .forEachClock(
             table,
             RowKey.of(table, List.of(Value.ofInteger(maxRowid))),
             clock -> {
+              Timestamp deleteTime = clock.deleteTime();
+              if (deleteTime != null && deleteTime.isAfter(lastDeleteTime[0])) {
+                lastDeleteTime[0] = deleteTime;
+              }
               if (clock.key().getValues().get(0) instanceof Value.IntegerValue key
                   && key.value()
                       < KeyLayout.MIN_LARGE_KEY / 2) { // Deleting larger keys frees them.
@@ -128,7 +135,10 @@ final class DeletedKeys {
               }
               return true;
             });
-    return skipsEmptiedTable && table.getKeyReuseVersion() > 0 && !hasRows(table)
+    return skipsEmptiedTable
+            && table.getKeyReuseVersion() > 0
+            && lastDeleteTime[0].siteId() == Migration.RESIDUAL_SITE_ID
+            && !hasRows(table)
         ? 0
         : maxKey.get();
   }
