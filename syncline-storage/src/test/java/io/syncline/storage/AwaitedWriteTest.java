@@ -405,6 +405,24 @@ class AwaitedWriteTest {
     assertThat(replayAndReadStates()).containsExactly("'done'", "'done'");
   }
 
+  /** Bit i of {@code splitMask} ends a merge after the batch at index i + 1. */
+  @ParameterizedTest
+  @CsvSource({"SQL, 0", "SQL, 1", "SQL, 2", "SQL, 3", "PAGE, 0", "PAGE, 1", "PAGE, 2", "PAGE, 3"})
+  void holdsTransactionUntilInsertsOfBothBranchesApply(WriterMode mode, int splitMask) {
+    reader.setWriterMode(mode);
+    List<Batch> batches = updateJobsOfBothBranches();
+    int startIndex = 1;
+    for (int index = 1; index <= 3; index++) {
+      if (index == 3 || (splitMask & (1 << (index - 1))) != 0) {
+        mergeBatches(reader, batches.subList(startIndex, index + 1).toArray(Batch[]::new));
+        startIndex = index + 1;
+      }
+    }
+    assertThat(replayAndReadStates()).containsExactly("'new'", "'forked'");
+    mergeBatches(reader, batches.get(0));
+    assertThat(replayAndReadStates()).containsExactly("'done'", "'done'", "'done'");
+  }
+
   @Test
   void appliesUpdateOfDeletedRowAlthoughReplacedUpdateIsMissing() {
     mergeBatches(reader, insertSecondJob());
@@ -462,6 +480,21 @@ class AwaitedWriteTest {
         .skipLostWrites(fleet.getEpochMillis() + elapsedMinutes * 60_000L);
 
     assertThat(replayAndReadStates()).containsExactly("'" + expectedState + "'");
+  }
+
+  /** Returns an INSERT's predecessor, that INSERT, a fork's INSERT, and an UPDATE of all rows. */
+  private List<Batch> updateJobsOfBothBranches() {
+    Path backupFile = directory.resolve("backup.db");
+    DatabaseFiles.copyPages(inserter.getDatabase(), backupFile);
+    Batch predecessor = fleet.commitBatch(inserter, "UPDATE job SET state = 'open'");
+    mergeBatches(updater, predecessor);
+    Batch insert = insertSecondJob();
+    fleet.advanceClock(1_000);
+    try (Replica restored = Replica.open(backupFile, fleet)) {
+      Batch fork = fleet.commitBatch(restored, "INSERT INTO job VALUES (3, 'forked')");
+      mergeBatches(updater, fork);
+      return List.of(predecessor, insert, fork, updateAllJobs());
+    }
   }
 
   /** Returns a batch without visible changes that the copy in {@code file} seals a second later. */

@@ -12,12 +12,13 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.MissingRow;
 import io.syncline.storage.batch.RequiredWrite;
 import io.syncline.storage.merge.RowEventIndex.IndexedBatch;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ final class RowDependencies {
   /** Looking up a row costs about as much as indexing this many held edits. */
   private static final int INDEXED_EDITS_PER_LOOKUP = 4;
 
+  private static final Comparator<RequiredWrite> WRITE_ORDER =
+      Comparator.<RequiredWrite>comparingInt(write -> write.time().siteId())
+          .thenComparing(RequiredWrite::time, Comparator.reverseOrder());
+
   private final MergeStores stores;
   private final RowEventIndex heldIndex;
   private final Predicate<Hash> isReplayed;
@@ -43,6 +48,15 @@ final class RowDependencies {
 
   /** Whether a row is looked up before {@link #heldIndex} is built for it. */
   private boolean prefersLookup;
+
+  /**
+   * Batches that apply in order, unlike the branches of a restored site.
+   *
+   * @param hash an {@link IndexedBatch#segmentHash}; null for the writes whose batch is unknown
+   */
+  private record ChainSegment(int siteId, @Nullable Hash hash) {}
+
+  private record SegmentWrite(RequiredWrite write, @Nullable Hash segmentHash) {}
 
   /**
    * Takes the index of the held batches, which outlives a merge.
@@ -101,7 +115,7 @@ final class RowDependencies {
     return hasRequiredWrite;
   }
 
-  /** Returns the latest required write of each other site. */
+  /** Returns the latest required write of each {@link ChainSegment}, each site's latest first. */
   List<RequiredWrite> listRequiredWrites(Batch batch) {
     try (MissingRowReader rows = new MissingRowReader(stores.database)) {
       return listRequiredWrites(batch, rows);
@@ -118,27 +132,27 @@ final class RowDependencies {
 
   private List<RequiredWrite> findRequiredWrites(Batch batch, MissingRowReader rows) {
     Catalog catalog = stores.schema.getCatalog();
-    Map<Integer, RequiredWrite> writesBySiteId = new TreeMap<>();
+    Map<ChainSegment, RequiredWrite> writesBySegment = new LinkedHashMap<>();
     RowEventIndex.forEachReadableRow(
         batch,
         (tableId, row) -> {
           Table table = catalog.findTable(tableId);
           boolean isUpdate = row.insertTime() == null && row.deleteTime() == null;
-          RequiredWrite write =
+          SegmentWrite required =
               isUpdate && table != null && !table.isDropped()
                   ? findRequiredWrite(batch.header().siteId(), table, row, rows)
                   : null;
-          if (write != null) {
-            writesBySiteId.merge(
-                write.time().siteId(),
-                write,
+          if (required != null) {
+            writesBySegment.merge(
+                new ChainSegment(required.write.time().siteId(), required.segmentHash),
+                required.write,
                 (first, second) -> second.time().isAfter(first.time()) ? second : first);
           }
         });
-    return List.copyOf(writesBySiteId.values());
+    return writesBySegment.values().stream().sorted(WRITE_ORDER).toList();
   }
 
-  private @Nullable RequiredWrite findRequiredWrite(
+  private @Nullable SegmentWrite findRequiredWrite(
       int authorId, Table table, RowState update, MissingRowReader rows) {
     if (!unindexedBatches.isEmpty()) {
       receivedIndex.addBatches(unindexedBatches);
@@ -172,13 +186,16 @@ final class RowDependencies {
         && insert.endTime().isAfter(pendingDeleteTime)) {
       return insert.endTime().siteId() == authorId
           ? null
-          : new RequiredWrite(insert.endTime(), row, insert.hash());
+          : new SegmentWrite(
+              new RequiredWrite(insert.endTime(), row, insert.hash()), insert.segmentHash());
     }
     if (row.deleteClock() > MissingRow.PENDING_DELETE_CLOCK
         && update.insertReplacedTime().clock() <= row.deleteClock()) {
       return null; // The replaced write can be an UPDATE that has lost to the DELETE too.
     }
-    return seenTime != null && isSeenWriteMissing ? new RequiredWrite(seenTime, row, null) : null;
+    return seenTime != null && isSeenWriteMissing
+        ? new SegmentWrite(new RequiredWrite(seenTime, row, null), null)
+        : null;
   }
 
   /** Returns the latest write of its row that {@code update} names. */

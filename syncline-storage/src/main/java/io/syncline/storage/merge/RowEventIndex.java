@@ -34,6 +34,7 @@ final class RowEventIndex {
 
   private final List<IndexedBatch> batches = new ArrayList<>();
   private final Map<Hash, Integer> indexesByHash = new HashMap<>();
+  private final Map<Integer, IndexedBatch> lastBatchesBySiteId = new HashMap<>();
   private final BitSet unappliedIndexes = new BitSet();
 
   /** Sorted. Each has the hash of a row, {@link #DELETE_BIT} and the index of its batch. */
@@ -41,7 +42,8 @@ final class RowEventIndex {
 
   private int entryCount;
 
-  record IndexedBatch(Hash hash, Timestamp endTime) {}
+  /** Batches with equal {@code segmentHash} form one chain without a fork. */
+  record IndexedBatch(Hash hash, Timestamp endTime, Hash segmentHash) {}
 
   void addBatches(List<Batch> newBatches) {
     newBatches.forEach(this::addBatch);
@@ -75,6 +77,7 @@ final class RowEventIndex {
   void clearIndex() {
     batches.clear();
     indexesByHash.clear();
+    lastBatchesBySiteId.clear();
     unappliedIndexes.clear();
     entries = new long[16];
     entryCount = 0;
@@ -140,9 +143,17 @@ final class RowEventIndex {
     if (!hasCapacity() || indexesByHash.putIfAbsent(batch.hash(), index) != null) {
       return;
     }
-    batches.add(
+    int siteId = batch.header().siteId();
+    IndexedBatch previous = lastBatchesBySiteId.get(siteId);
+    Hash segmentHash =
+        previous != null && previous.hash.equals(batch.header().predecessor())
+            ? previous.segmentHash
+            : batch.hash();
+    IndexedBatch indexed =
         new IndexedBatch(
-            batch.hash(), new Timestamp(batch.header().maxClock(), batch.header().siteId())));
+            batch.hash(), new Timestamp(batch.header().maxClock(), siteId), segmentHash);
+    batches.add(indexed);
+    lastBatchesBySiteId.put(siteId, indexed);
     unappliedIndexes.set(index);
     forEachReadableRow(
         batch,
