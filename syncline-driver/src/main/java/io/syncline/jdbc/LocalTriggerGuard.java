@@ -4,6 +4,10 @@ import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
+import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
@@ -28,12 +32,14 @@ final class LocalTriggerGuard {
           StatementKind.ALTER_TABLE);
 
   private final SynclineConnection connection;
+  private final Path databaseFile;
 
   /** The tables, views and indexes that the open transaction has dropped or altered. */
   private final Set<String> changedNames = new HashSet<>();
 
-  LocalTriggerGuard(SynclineConnection connection) {
+  LocalTriggerGuard(SynclineConnection connection, Path databaseFile) {
     this.connection = connection;
+    this.databaseFile = databaseFile;
   }
 
   void clearChanges() {
@@ -85,7 +91,7 @@ final class LocalTriggerGuard {
   private void compileWrite(String tableName, String sql) throws SQLException {
     SQLException error =
         findCompileError(sql) == null ? null : findErrorWithoutTemporaryTriggers(sql);
-    if (error != null && canResultFromChange(error)) {
+    if (error != null && canResultFromChange(error) && !hasUnrelatedError(sql)) {
       throw new SQLException(
           Text.format(
               "cannot commit the DROP or ALTER of %s, because a trigger on %s would fail in"
@@ -124,6 +130,48 @@ final class LocalTriggerGuard {
     } finally {
       database._exec("ROLLBACK TO _syncline_trigger_check; RELEASE _syncline_trigger_check");
     }
+  }
+
+  /**
+   * Returns whether {@code sql} also fails to compile on the committed schema, in which nothing
+   * uses {@link #changedNames}. SQLite reports only the first error, so an old one can mask a new
+   * one.
+   */
+  private boolean hasUnrelatedError(String sql) throws SQLException {
+    try (Database committed = Database.openReadOnly(databaseFile)) {
+      if (usesChangedObject(SchemaObject.readApplicationObjects(committed))) {
+        return false;
+      }
+      try {
+        committed.executeScript("EXPLAIN " + sql);
+        return false;
+      } catch (StorageException e) {
+        return e.isStatementError();
+      }
+    } catch (StorageException e) {
+      throw new SQLException(e.getMessage(), e);
+    }
+  }
+
+  private boolean usesChangedObject(List<SchemaObject> objects) {
+    for (SchemaObject changed : objects) {
+      if (changedNames.stream().anyMatch(name -> SqlText.isSameName(name, changed.name()))) {
+        // An upsert uses a unique index without naming it.
+        String usedName =
+            changed.parseSql().containsSequence("CREATE", "UNIQUE")
+                ? changed.tableName()
+                : changed.name();
+        if (objects.stream()
+            .anyMatch(
+                object ->
+                    !object.equals(changed)
+                        && !object.belongsTo(usedName)
+                        && object.containsName(usedName))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The application can create a trigger before its tables. */

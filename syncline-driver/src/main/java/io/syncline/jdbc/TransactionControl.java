@@ -83,7 +83,7 @@ final class TransactionControl {
         new WalRestartControl(
             connection, site.getDatabaseFile(), openQueries, sharedDatabase.getWalVerifier());
     locks = new ConnectionLocks(connection, sharedDatabase.getLockMonitor(), openQueries);
-    triggerGuard = new LocalTriggerGuard(connection);
+    triggerGuard = new LocalTriggerGuard(connection, site.getDatabaseFile());
   }
 
   ConnectionLocks getLocks() {

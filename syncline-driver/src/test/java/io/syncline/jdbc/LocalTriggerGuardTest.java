@@ -47,6 +47,28 @@ class LocalTriggerGuardTest extends FleetTestBase {
   }
 
   @Test
+  void acceptsUnrelatedChangeIfTriggerIsAlreadyBroken() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      executeSql(
+          connection,
+          LOCAL_SCHEMA_SQL
+              + """
+              ; CREATE TABLE local_unused(a); CREATE UNIQUE INDEX local_unused_a ON local_unused(a);
+              CREATE VIEW local_two AS SELECT 2; CREATE INDEX local_dirty ON local_state(is_dirty);
+              CREATE TRIGGER local_broken AFTER INSERT ON work_order BEGIN SELECT absent; END;
+              DROP INDEX local_unused_a; DROP INDEX local_dirty; ALTER TABLE local_unused ADD b;
+              BEGIN; DROP TABLE local_unused; DROP VIEW local_two; COMMIT""");
+
+      // SQLite reports only the error of local_broken, which masks that of local_audit.
+      for (String object : List.of("TABLE LOCAL_STATE", "VIEW local_one", "INDEX local_log_id")) {
+        assertThatThrownBy(() -> executeSql(connection, "DROP " + object), "%s", object)
+            .hasMessageContaining("a trigger on work_order");
+      }
+      executeSql(connection, "DROP TRIGGER local_broken;" + INSERT);
+    }
+  }
+
+  @Test
   void acceptsTransactionThatLeavesTriggersValid() throws SQLException {
     try (Connection connection = DriverManager.getConnection(url)) {
       executeSql(connection, LOCAL_SCHEMA_SQL);
