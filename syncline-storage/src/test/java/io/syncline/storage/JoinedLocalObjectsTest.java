@@ -3,8 +3,14 @@ package io.syncline.storage;
 import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.util.Text;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +37,69 @@ class JoinedLocalObjectsTest {
       INSERT INTO local_area VALUES (1, 2, 3)""";
 
   @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(id INTEGER PRIMARY KEY, parent_id INT, category)",
+        "(id TEXT NOT NULL PRIMARY KEY, parent_id INT, category)",
+        "(id TEXT PRIMARY KEY, parent_id TEXT, category) WITHOUT ROWID"
+      })
+  void firesFirstRowTriggerAndFindsParentsInRandomForest(String definition) {
+    Random random = new Random(definition.hashCode());
+    List<Integer> keys = new ArrayList<>(IntStream.rangeClosed(1, 600).boxed().toList());
+    Collections.shuffle(keys, random);
+    StringBuilder valuesSql = new StringBuilder("(701, 701, 0), (702, 999, 0)");
+    for (int index = 0; index < keys.size(); index++) {
+      String parentKey = index < 5 ? "NULL" : keys.get(random.nextInt(index)).toString();
+      valuesSql.append(Text.format(", (%d, %s, %d)", keys.get(index), parentKey, index % 20));
+    }
+    compareJoinedRows(definition, valuesSql.toString(), "local_parent", "local_category", "node");
+  }
+
+  @Test
+  void findsParentsInReferenceCycle() {
+    try (ReplicaFixture fleet = new ReplicaFixture(directory)) {
+      Replica author =
+          insertNodes(
+              fleet,
+              "(id INTEGER PRIMARY KEY, parent_id, category)",
+              "(1, 2, 7), (2, 1, 8), (3, NULL, 9)");
+      assertThat(
+              queryRows(
+                  fleet.joinFrom(author),
+                  "SELECT category FROM local_parent WHERE id < 3 ORDER BY id"))
+          .containsExactly("8", "7");
+    }
+  }
+
+  private void compareJoinedRows(String definition, String valuesSql, String... tableNames) {
+    try (ReplicaFixture fleet = new ReplicaFixture(directory)) {
+      Replica author = insertNodes(fleet, definition, valuesSql);
+      Replica joined = fleet.joinFrom(author);
+      for (String tableName : tableNames) {
+        String sql = "SELECT * FROM " + tableName;
+        assertThat(queryRows(joined, sql))
+            .as(sql)
+            .containsExactlyInAnyOrderElementsOf(queryRows(author, sql));
+      }
+    }
+  }
+
+  private static Replica insertNodes(ReplicaFixture fleet, String definition, String valuesSql) {
+    fleet.publishMigration("CREATE TABLE node" + definition);
+    fleet.publishMigration(
+        """
+        CREATE TABLE local_category(name); CREATE TABLE local_parent(id, category);
+        CREATE TRIGGER local_first AFTER INSERT ON node
+        WHEN NOT EXISTS (SELECT 1 FROM node WHERE category = NEW.category AND id != NEW.id) BEGIN
+          INSERT INTO local_category VALUES (NEW.category); END;
+        CREATE TRIGGER local_lookup AFTER INSERT ON node BEGIN
+          INSERT INTO local_parent VALUES (NEW.id, (SELECT category FROM node AS p WHERE NEW.parent_id = p.id)); END""");
+    Replica author = fleet.createReplica();
+    fleet.commitBatch(author, "INSERT INTO node VALUES " + valuesSql);
+    return author;
+  }
 
   @ParameterizedTest
   @ValueSource(

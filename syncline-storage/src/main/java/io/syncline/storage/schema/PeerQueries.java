@@ -1,5 +1,6 @@
 package io.syncline.storage.schema;
 
+import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.isSameName;
 
 import io.syncline.core.sql.Token;
@@ -7,6 +8,7 @@ import io.syncline.core.sql.TokenCursor;
 import io.syncline.storage.schema.definition.SchemaObject;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +23,64 @@ final class PeerQueries {
 
   /** Returns whether {@code triggers} query their table, and only in that way. */
   static boolean hasOnlyPeerQueries(List<SchemaObject> triggers) {
+    List<List<Token>> queries = listQueries(triggers);
+    return !queries.isEmpty() && queries.stream().allMatch(PeerQueries::isPeerQuery);
+  }
+
+  /**
+   * Returns a column name if {@code triggers} have a symmetric query, and their other queries on
+   * the table, at least one, all have the condition {@code keyName = NEW.column}.
+   */
+  static Optional<String> findParentColumn(List<SchemaObject> triggers, String keyName) {
+    List<List<Token>> queries = listQueries(triggers);
+    List<Optional<String>> columnNames =
+        queries.stream()
+            .filter(query -> !isSymmetricQuery(query))
+            .map(query -> findLookupColumn(query, keyName))
+            .distinct()
+            .toList();
+    return columnNames.size() == 1 && queries.stream().anyMatch(PeerQueries::isSymmetricQuery)
+        ? columnNames.get(0)
+        : Optional.empty();
+  }
+
+  /** A further term, such as {@code AND is_header}, can select one particular row of the group. */
+  private static boolean isSymmetricQuery(List<Token> query) {
+    List<Token> terms =
+        readCondition(query).stream()
+            .filter(token -> !token.matchesAny("AND", "NOT", ")"))
+            .toList();
+    // Each comparison with NEW has four tokens.
+    return isPeerQuery(query)
+        && terms.size() == 4 * terms.stream().filter(PeerQueries::isNewRow).count();
+  }
+
+  private static List<Token> readCondition(List<Token> query) {
+    return query.stream().dropWhile(token -> !token.matches("WHERE")).skip(1).toList();
+  }
+
+  private static Optional<String> findLookupColumn(List<Token> query, String keyName) {
+    List<Token> condition = readCondition(query);
+    if (!readsOneTable(query)
+        || condition.size() < 4
+        || (condition.size() > 4 && !condition.get(4).matchesAny(")", "AND", "LIMIT"))
+        || condition.stream().anyMatch(token -> token.matches("OR"))) {
+      return Optional.empty();
+    }
+    // Normalizes "NEW column = key" to "key = NEW column".
+    List<Token> test =
+        isNewRow(condition.get(0))
+            ? IntStream.of(3, 2, 0, 1).mapToObj(condition::get).toList()
+            : condition;
+    return isSameName(test.get(0).getName(), keyName)
+            && test.get(1).matchesAny("=", "==")
+            && isNewRow(test.get(2))
+        ? Optional.of(foldCase(test.get(3).getName()))
+        : Optional.empty();
+  }
+
+  /** Returns the queries of {@code triggers} on their table, or none if one joins that table. */
+  private static List<List<Token>> listQueries(List<SchemaObject> triggers) {
     List<List<Token>> queries = new ArrayList<>();
     for (SchemaObject trigger : triggers) {
       List<Token> tokens = trigger.parseSql().getTokens();
@@ -29,18 +89,16 @@ final class PeerQueries {
             && tokens.get(index).isIdentifier()
             && trigger.belongsTo(tokens.get(index).getName())) {
           if (tokens.get(index - 1).matchesAny("JOIN", ",")) {
-            return false;
+            return List.of();
           }
           queries.add(readQuery(tokens.subList(index, tokens.size())));
         }
       }
     }
-    return !queries.isEmpty() && queries.stream().allMatch(PeerQueries::isPeerQuery);
+    return queries;
   }
 
-  /**
-   * Returns {@code tokens} up to the end of their query, without NOT and qualifiers other than NEW.
-   */
+  /** Returns {@code tokens} up to the end of their query, without qualifiers other than NEW. */
   private static List<Token> readQuery(List<Token> tokens) {
     List<Token> query = new ArrayList<>();
     int depth = 0;
@@ -48,14 +106,15 @@ final class PeerQueries {
         cursor.hasNext() && depth >= 0 && !cursor.isAt(";"); ) {
       Token token = cursor.readToken();
       depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
-      if (cursor.skipIfAt(".") ? isNewRow(token) : !token.matches("NOT")) {
+      if (!cursor.skipIfAt(".") || isNewRow(token)) {
         query.add(token);
       }
     }
     return query;
   }
 
-  private static boolean isPeerQuery(List<Token> query) {
+  private static boolean isPeerQuery(List<Token> tokens) {
+    List<Token> query = tokens.stream().filter(token -> !token.matches("NOT")).toList();
     return readsOneTable(query)
         && query.stream().anyMatch(PeerQueries::isNewRow)
         && IntStream.range(0, query.size() - 1)

@@ -140,11 +140,13 @@ final class StoredRowReplay {
             .map(name -> new StoredRowReplay(database, name))
             .toList();
     for (StoredRowReplay child : children) {
-      child.copyRows();
+      child.copyRows("");
       database.executeScript("DELETE FROM main." + quoteIdentifier(child.tableName));
     }
-    copyRows();
-    if (PeerQueries.hasOnlyPeerQueries(triggers)) {
+    Optional<String> orderClause = ParentFirstOrder.sortRows(database, tableName, triggers);
+    copyRows(orderClause.orElse(""));
+    ParentFirstOrder.dropTable(database);
+    if (orderClause.isPresent() || PeerQueries.hasOnlyPeerQueries(triggers)) {
       database.executeScript("DELETE FROM main." + quoteIdentifier(tableName));
     }
     triggers.forEach(trigger -> database.executeScript(trigger.sql()));
@@ -171,11 +173,11 @@ final class StoredRowReplay {
   }
 
   /** The columns of the copy have no affinity. */
-  private void copyRows() {
+  private void copyRows(String orderClause) {
     database.executeScript(
         Text.format(
-            "CREATE TABLE %1$s(%2$s); INSERT INTO %1$s SELECT %2$s FROM main.%3$s NOT INDEXED",
-            copyName, String.join(", ", columnNames), quoteIdentifier(tableName)));
+            "CREATE TABLE %1$s(%2$s); INSERT INTO %1$s SELECT %2$s FROM main.%3$s NOT INDEXED %4$s",
+            copyName, String.join(", ", columnNames), quoteIdentifier(tableName), orderClause));
   }
 
   private void reinsertRows() {
