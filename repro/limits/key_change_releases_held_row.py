@@ -4,19 +4,12 @@
 Trigger: a migration recomputes the table's key before `compare --keep site`.
 """
 
-from support import migrate_held_row
+from support import PART_KEY_CHANGE_SQL, migrate_held_row
 from fleet import Fleet, check_true, run_scenario
-
-MIGRATION_SQL = """
-CREATE TABLE new_part(id TEXT PRIMARY KEY, quantity) WITHOUT ROWID;
-INSERT INTO new_part SELECT upper(id), quantity FROM part;
-DROP TABLE part;
-ALTER TABLE new_part RENAME TO part;
-"""
 
 
 def change_held_key(fleet: Fleet, is_control: bool) -> None:
-    exit_code = migrate_held_row(fleet, is_control, MIGRATION_SQL)
+    exit_code = migrate_held_row(fleet, is_control, PART_KEY_CHANGE_SQL)
     rows = fleet.query_rows("a", "SELECT * FROM part")
     check_true(("VALVE-2", 5) in rows or exit_code == 1, f"rows={rows} after --keep site, with exit_code={exit_code}")
 

@@ -9,12 +9,18 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, PromiseViolation, SetupError, get_class_path, wait_until
+from fleet import Fleet, PromiseViolation, SetupError, check_equal, get_class_path, wait_until
 from history.support import DAY_S, NOTE_SQL, MachineClocks, run_sync, stop_server
 
 PART_SCHEMA_SQL = (
     "CREATE TABLE part(id TEXT PRIMARY KEY, quantity) WITHOUT ROWID; INSERT INTO part VALUES ('valve-2', 5);"
 )
+PART_KEY_CHANGE_SQL = """
+CREATE TABLE new_part(id TEXT PRIMARY KEY, quantity) WITHOUT ROWID;
+INSERT INTO new_part SELECT upper(id), quantity FROM part;
+DROP TABLE part;
+ALTER TABLE new_part RENAME TO part;
+"""
 READING_COUNT = 2000
 READING_SCHEMA_SQL = "CREATE TABLE reading(id INTEGER PRIMARY KEY, amount INTEGER); INSERT INTO reading VALUES " + (
     ", ".join(f"({key}, 1)" for key in range(READING_COUNT)) + ";"
@@ -132,17 +138,23 @@ def check_saves_during_sync(fleet: Fleet, site: str) -> dict[str, object]:
         return sync.result()
 
 
-def hold_missing_row(fleet: Fleet) -> None:
+def hold_missing_row(fleet: Fleet, *other_devices: str, has_row_clock: bool = False) -> None:
     """The device a rebuilds from a snapshot in which one bit of the key 'valve-2' has flipped."""
     fleet.start_headquarters(PART_SCHEMA_SQL)
     fleet.add_depot("north")
-    fleet.add_devices("a")
+    fleet.add_devices("a", *other_devices)
+    if has_row_clock:
+        fleet.execute_sql("a", "UPDATE part SET quantity = 6")
+        run_sync(fleet, "a")
     fleet.sync_all("north")
     for depot in "north", "hq":
         stop_server(fleet, depot)
     fleet.query_rows("hq", "PRAGMA wal_checkpoint(TRUNCATE)")
     database_file = fleet.root / "hq/data.db"
-    database_file.write_bytes(database_file.read_bytes().replace(b"valve-2", b"valve-3"))
+    offset_sql = "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size WHERE name = 'part'"
+    [(offset,)] = fleet.query_rows("hq", offset_sql)
+    content = database_file.read_bytes()
+    database_file.write_bytes(content[:offset] + content[offset:].replace(b"valve-2", b"valve-3", 1))
     fleet.start_server("hq")
     fleet.run_command("revoke", "hq", "north")
     run_sync(fleet, "a", expected_code=1)
@@ -153,6 +165,21 @@ def restore_held_row(fleet: Fleet) -> object:
     """Run `compare --keep site`, and return the exit code of the next sync."""
     fleet.run_command("compare", "a", "--keep", "site", expected_code=None)
     return run_sync(fleet, "a", expected_code=None)["exit_code"]
+
+
+def update_held_row(fleet: Fleet, is_control: bool, has_row_clock: bool = False) -> None:
+    """The device b updates the held row before `compare --keep site`, or with `is_control` after it."""
+    hold_missing_row(fleet, "b", has_row_clock=has_row_clock)
+    if is_control:
+        restore_held_row(fleet)
+    fleet.execute_sql("b", "UPDATE part SET quantity = 9 WHERE id = 'valve-2'")
+    for site in "b", "a":
+        run_sync(fleet, site, expected_code=None)
+    if restore_held_row(fleet) == 1:
+        restore_held_row(fleet)
+    query = "SELECT quantity FROM part WHERE id = 'valve-2'"
+    check_equal(fleet.query_rows("a", query), [(9,)], "quantity at site=a")
+    wait_until(lambda: fleet.query_rows("hq", query) == [(9,)], "headquarters has quantity=9")
 
 
 def migrate_held_row(fleet: Fleet, is_control: bool, migration_sql: str) -> object:

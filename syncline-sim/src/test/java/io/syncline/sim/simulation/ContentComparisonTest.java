@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -234,6 +235,60 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
 
     assertThat(queryStrings(laptop, "SELECT state || ' ' || quote(unit) FROM job WHERE id = 'a'"))
         .containsExactly("value-0 'piece'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '"',
+      value = {
+        "ALTER TABLE job ADD unit # state = 'later' # later NULL",
+        "ALTER TABLE job ADD unit # unit = 'box' # value-0 'box'",
+        "ALTER TABLE job ADD unit; UPDATE job SET unit = upper(state) # state = 'later' # later 'VALUE-0'",
+        "ALTER TABLE job ADD unit; UPDATE job SET unit = upper(state) # unit = 'box' # value-0 'box'"
+      })
+  void keepingSitePreservesLaterUpdateOfHeldRow(
+      String migrationSql, String assignment, String expectedValues) {
+    for (SimulatedSite site : List.of(headquarters, laptop)) {
+      writeWithoutCapture(site, "INSERT INTO job VALUES ('adopted', 'value-0')");
+    }
+    rebuildFromDamagedSnapshot("DELETE FROM job WHERE id LIKE 'a%'");
+    migrateLaptop(migrationSql);
+    for (String key : List.of("adopted", "a")) {
+      commitSql(headquarters, "UPDATE job SET " + assignment + " WHERE id = '" + key + "'");
+      fleet.getScheduler().runFor(1_000);
+      laptop
+          .getReplica()
+          .mergeBatches(headquarters.getReplica().getSealedBatches().listBatches(0, 10), Map.of());
+    }
+
+    applyToHeldRows(RowRepair.Action.REPLICATE_HELD);
+    laptop.getReplica().getQuarantine().retryFailedBatches();
+    syncDevice(laptop);
+
+    assertThat(
+            queryStrings(
+                laptop,
+                "SELECT state || ' ' || quote(unit) FROM job WHERE id LIKE 'a%' ORDER BY id"))
+        .containsExactly(expectedValues, expectedValues);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM job WHERE length(state) = 7, 1",
+    "DELETE FROM note, 0",
+    "UPDATE job SET state = upper(state), 0"
+  })
+  void keepingSiteListsHeldRowThatResidualStatementMissed(
+      String migrationSql, String expectedCount) {
+    rebuildFromDamagedSnapshot("DELETE FROM job WHERE id = 'a'");
+    writeWithoutCapture(headquarters, "DELETE FROM job WHERE id = 'a'");
+    migrateLaptop(migrationSql);
+
+    applyToHeldRows(RowRepair.Action.REPLICATE_HELD);
+
+    assertThat(queryStrings(laptop, "SELECT dropped_value_count FROM syncline_status"))
+        .containsExactly(expectedCount);
   }
 
   @Test

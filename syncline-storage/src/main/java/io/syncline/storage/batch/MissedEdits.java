@@ -231,6 +231,25 @@ public final class MissedEdits {
     }
   }
 
+  /**
+   * Lists {@code insert}, which restores a row from {@code originalClock} that a snapshot lacked,
+   * if a later migration's residual statements used {@code table}. They can have run without the
+   * row.
+   */
+  public void checkRestoredRow(
+      Table table, RowState insert, long originalClock, SchemaHistory history) {
+    for (int version = history.getVersion(); version > table.getCreatedVersion(); version--) {
+      Migration migration = history.findMigration(version).orElseThrow();
+      ResidualEffects effects = migration.getResidualEffects();
+      long createdClock = Timestamp.toClock(migration.getHeader().createdAtMillis() + 1);
+      if (Math.max(effects.clock(), createdClock) > originalClock
+          && effects.tables().stream().anyMatch(use -> use.tableId() == table.getId())) {
+        store.storeMissedEdits(table, insert, version, clock.getEpochMillis());
+        return;
+      }
+    }
+  }
+
   /** Lists the writes in {@code row} on whose values the expression of {@code column} fails. */
   public void recordFailure(Table table, Column column, RowState row) {
     List<Cell> cells =

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Applies the migrations that have transformed a column to its {@link HeldValues}. */
 final class HeldValueDeriver {
@@ -33,12 +34,12 @@ final class HeldValueDeriver {
   }
 
   /**
-   * Returns {@code heldValues} and the values that follow from them and from {@code row}, by column
-   * id. It omits a column if the value of one of its sources is not stored.
+   * Returns the values of {@code heldCells} and those that follow from them and from {@code row},
+   * by column id. It omits a column if the value of one of its sources is not stored.
    */
-  static Map<Integer, Value> deriveValues(RowVersion row, Map<Integer, Value> heldValues) {
+  static Map<Integer, Value> deriveValues(RowVersion row, Map<Integer, Cell> heldCells) {
     Map<Integer, Value> values = readSourceValues(row);
-    values.putAll(heldValues);
+    heldCells.forEach((columnId, cell) -> values.put(columnId, cell.requireValue()));
     try (SqliteEvaluator evaluator = new SqliteEvaluator(row.table())) {
       for (Column column : row.table().getColumns()) {
         List<Value> sourceValues =
@@ -48,7 +49,7 @@ final class HeldValueDeriver {
                 .toList();
         if (column.derivation() != null
             && sourceValues.size() == column.getSources().size()
-            && !heldValues.containsKey(column.id())
+            && !heldCells.containsKey(column.id())
             && !isWritten(row, column)) {
           Value value = evaluator.evaluateExpression(column, sourceValues);
           boolean isValid = value != null && column.canStore(value.getStorageClass());
@@ -60,17 +61,34 @@ final class HeldValueDeriver {
   }
 
   /**
-   * Returns the values of the key, of hidden cells, and of hidden columns with a live copy. In a
-   * missing row, each other column without a derivation has its default.
+   * Returns the values of a missing {@code row}: {@code heldCells}, and its clock's later writes.
    */
+  static List<Value> deriveMissingRow(RowVersion row, Map<Integer, Cell> heldCells) {
+    Table table = row.table();
+    Map<Integer, Cell> cells = new TreeMap<>(heldCells);
+    for (Cell cell : row.clock() == null ? List.<Cell>of() : row.clock().cells()) {
+      Cell held = heldCells.get(cell.columnId());
+      if (cell.value() != null
+          && cell.timestamp().clock() > (held == null ? 0 : held.timestamp().clock())) {
+        cells.put(cell.columnId(), cell);
+      }
+    }
+    if (!table.getLineage().hasDerivedColumns()) {
+      cells.keySet().retainAll(table.getCellColumns().stream().map(Column::id).toList());
+    }
+
+    try (SqliteEvaluator evaluator = new SqliteEvaluator(table)) {
+      return new RowDeriver(table, evaluator, (column, state) -> {})
+          .deriveRow(RowState.ofUpdate(row.key(), List.copyOf(cells.values()))).stream()
+              .map(Cell::requireValue)
+              .toList();
+    }
+  }
+
+  /** Returns the values of the key, of hidden cells, and of hidden columns with a live copy. */
   private static Map<Integer, Value> readSourceValues(RowVersion row) {
     Table table = row.table();
     Map<Integer, Value> values = new HashMap<>();
-    if (row.values() == null) {
-      table.getColumns().stream()
-          .filter(column -> column.derivation() == null)
-          .forEach(column -> values.put(column.id(), column.getFallbackValue()));
-    }
     List<Value> keyValues = row.key().getValues();
     for (int index = 0; index < keyValues.size(); index++) {
       values.put(table.getKeyColumns().get(index).id(), keyValues.get(index));

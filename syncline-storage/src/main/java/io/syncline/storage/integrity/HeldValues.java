@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * Values that another value with the same timestamp has replaced, without proof that they were
@@ -38,13 +39,15 @@ public final class HeldValues {
 
   private final Database database;
 
+  /** In a missing row, {@code clock} is that of the INSERT, and {@code writeClock} the value's. */
   private record Entry(
       long rowid,
       String otherSiteName,
       int columnId,
       long clock,
       long valueHash,
-      long replacementHash) {
+      long replacementHash,
+      long writeClock) {
     int findColumnIndex(RowVersion row) {
       return row.table().getCellColumns().indexOf(row.table().getColumn(columnId));
     }
@@ -98,7 +101,11 @@ public final class HeldValues {
    */
   public void holdValue(RowReference row, Value value, Cell replacement, String otherSiteName) {
     insertEntry(
-        row, replacement.withValue(value), hashValue(replacement.requireValue()), otherSiteName);
+        row,
+        replacement.withValue(value),
+        replacement.timestamp(),
+        hashValue(replacement.requireValue()),
+        otherSiteName);
   }
 
   /** Holds the values of {@code state}, before a snapshot that lacks its row removes them. */
@@ -110,13 +117,9 @@ public final class HeldValues {
             table.getKeyColumns().get(0).id(),
             Objects.requireNonNull(state.insertTime()),
             state.key().getValues().get(0));
-    insertEntry(row, keyCell, MISSING_ROW_HASH, SNAPSHOT_NAME);
+    insertEntry(row, keyCell, keyCell.timestamp(), MISSING_ROW_HASH, SNAPSHOT_NAME);
     for (Cell cell : state.cells()) {
-      insertEntry(
-          row,
-          new Cell(cell.columnId(), keyCell.timestamp(), cell.value()),
-          MISSING_ROW_HASH,
-          SNAPSHOT_NAME);
+      insertEntry(row, cell, keyCell.timestamp(), MISSING_ROW_HASH, SNAPSHOT_NAME);
     }
   }
 
@@ -128,13 +131,20 @@ public final class HeldValues {
   }
 
   private void insertEntry(
-      RowReference row, Cell cell, long replacementHash, String otherSiteName) {
+      RowReference row,
+      Cell cell,
+      Timestamp entryTime,
+      long replacementHash,
+      String otherSiteName) {
     Value value = cell.requireValue();
     ByteWriter entry = new ByteWriter();
     entry.writeVarint(cell.columnId());
-    entry.writeVarint(cell.timestamp().clock());
+    entry.writeVarint(entryTime.clock());
     entry.writeFixed(hashValue(value), Long.BYTES);
     entry.writeFixed(replacementHash, Long.BYTES);
+    if (cell.timestamp().clock() != entryTime.clock()) {
+      entry.writeVarint(cell.timestamp().clock());
+    }
     ByteWriter encodedValue = new ByteWriter();
     ValueCodec.writeValue(value, encodedValue);
     database.execute(
@@ -162,6 +172,14 @@ public final class HeldValues {
     return listEntries(row).stream().anyMatch(entry -> entry.otherSiteName.equals(SNAPSHOT_NAME));
   }
 
+  /** Returns the clock of the INSERT of {@code row}, if the whole row is held. */
+  public OptionalLong findInsertClock(RowReference row) {
+    return listEntries(row).stream()
+        .filter(entry -> entry.replacementHash == MISSING_ROW_HASH)
+        .mapToLong(Entry::clock)
+        .max();
+  }
+
   public boolean isEmpty() {
     return database.queryLong("SELECT 1 " + RECORDS_SQL + " LIMIT 1") == 0;
   }
@@ -186,32 +204,32 @@ public final class HeldValues {
    * transform of one cannot be evaluated.
    */
   public RowVersion restoreValues(RowVersion row) {
-    Map<Integer, Value> heldValues = new HashMap<>();
+    Map<Integer, Cell> heldCells = new HashMap<>();
     for (Entry entry : listEntries(row.getReference())) {
       if (entry.isReplaced(row)) {
         database.forEachRow(
             "SELECT site_row FROM _syncline_difference WHERE rowid = ?",
             held ->
-                heldValues.put(
-                    entry.columnId, ValueCodec.readValue(new ByteReader(held.getBytes(0)))),
+                heldCells.put(
+                    entry.columnId,
+                    new Cell(
+                        entry.columnId,
+                        new Timestamp(entry.writeClock, 0),
+                        ValueCodec.readValue(new ByteReader(held.getBytes(0))))),
             entry.rowid);
       }
     }
-    if (heldValues.isEmpty()) {
+    if (heldCells.isEmpty()) {
       return row;
+    } else if (row.values() == null) {
+      return new RowVersion(
+          row.table(), row.key(), row.clock(), HeldValueDeriver.deriveMissingRow(row, heldCells));
     }
+
     List<Column> columns = row.table().getCellColumns();
-    Map<Integer, Value> derivedValues = HeldValueDeriver.deriveValues(row, heldValues);
-    List<Value> values =
-        new ArrayList<>(
-            row.values() != null
-                ? row.values()
-                : columns.stream()
-                    .map(
-                        column ->
-                            derivedValues.getOrDefault(column.id(), column.getFallbackValue()))
-                    .toList());
-    for (int columnId : heldValues.keySet()) {
+    Map<Integer, Value> derivedValues = HeldValueDeriver.deriveValues(row, heldCells);
+    List<Value> values = new ArrayList<>(row.values());
+    for (int columnId : heldCells.keySet()) {
       for (Column column : HeldValueDeriver.listDependentColumns(row, columnId)) {
         Value value = derivedValues.get(column.id());
         if (value == null) {
@@ -294,13 +312,16 @@ public final class HeldValues {
         "SELECT rowid, other_site, other_row " + ROW_RECORDS_SQL + " ORDER BY rowid",
         stored -> {
           ByteReader entry = new ByteReader(stored.getBytes(2));
+          int columnId = entry.readInt("columnId");
+          long clock = entry.readVarint();
           return new Entry(
               stored.getLong(0),
               stored.getString(1),
-              entry.readInt("columnId"),
-              entry.readVarint(),
+              columnId,
+              clock,
               entry.readFixed(Long.BYTES),
-              entry.readFixed(Long.BYTES));
+              entry.readFixed(Long.BYTES),
+              entry.hasRemaining() ? entry.readVarint() : clock);
         },
         row.tableId(),
         row.key().getBytes());

@@ -13,6 +13,7 @@ import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.HeldValues;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
+import io.syncline.storage.integrity.UnsettledRows;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowOperation;
@@ -168,9 +169,40 @@ public final class RowRepairer {
       heldValues.updateListing(row, /* isLoadPossible= */ true, stores.clock.getEpochMillis());
       return false;
     }
+    if (row.values() == null) {
+      heldValues
+          .findInsertClock(row.getReference())
+          .ifPresent(clock -> listMissedMigration(restored, clock));
+    }
+    boolean blocksQuarantine =
+        !row.isConsistent()
+            && UnsettledRows.listBlockingRows(database, stores.schema.getCatalog())
+                .contains(row.getReference());
     storeVersion(row, restored, result);
-    recordEdit(restored, row);
+    if (blocksQuarantine) {
+      // An INSERT would overwrite the quarantined edits, which can apply now.
+      new Differences(database)
+          .addDifference(
+              new RowRepair(RowRepair.Action.LIST, restored, row, HeldValues.SNAPSHOT_NAME),
+              false,
+              stores.clock.getEpochMillis());
+    } else {
+      recordEdit(restored, row);
+    }
     return true;
+  }
+
+  private void listMissedMigration(RowVersion restored, long insertClock) {
+    Timestamp time = new Timestamp(Timestamp.toClock(stores.clock.getEpochMillis()), stores.siteId);
+    List<Cell> cells =
+        listChangedCells(restored, null).stream()
+            .map(cell -> new Cell(cell.columnId(), time, cell.value()))
+            .toList();
+    stores.missed.checkRestoredRow(
+        restored.table(),
+        RowState.ofInsert(restored.key(), time, cells),
+        insertClock,
+        stores.schema);
   }
 
   private void holdValues(RowVersion row, RowVersion replacement, String otherSiteName) {

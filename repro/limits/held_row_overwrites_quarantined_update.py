@@ -1,0 +1,12 @@
+#!/usr/bin/env python3
+"""P1: restoring a held row preserves an UPDATE that the missing row has kept in the quarantine.
+
+Trigger: the held row has a row clock, so the UPDATE fails to apply. In the control it follows the restoration.
+"""
+
+from functools import partial
+
+from support import update_held_row
+from fleet import run_scenario
+
+run_scenario(partial(update_held_row, has_row_clock=True))
