@@ -71,16 +71,50 @@ class DeferredEditsTest {
   }
 
   @Test
-  void exportsConfirmedEditsThatRestoredSiteLacks() throws IOException {
+  void immediateExportPreservesLaterEditsOfOtherSites() throws IOException {
+    commitAndAwaitReceipt("INSERT INTO job VALUES (4, 'before backup')");
+    fleet.runCommand("backup", HEADQUARTERS, backupFile);
+    commitAndAwaitReceipt(
+        "DELETE FROM job WHERE id = 4; UPDATE job SET state = 'stale'; INSERT INTO job VALUES (2, 'stale'), (3, 'stale')");
+    fleet.syncDevices("ana");
+    fleet.runCommand(
+        "sql",
+        "ana",
+        "DELETE FROM job WHERE id = 3; INSERT INTO job(id) VALUES (4); UPDATE job SET state = 'paid'");
+    fleet.syncDevices("ana");
+    TestFleet.waitUntil(
+        "headquarters has state=paid",
+        () -> fleet.queryValue(HEADQUARTERS, "SELECT max(state) FROM job").equals("paid"));
+    fleet.publishMigration(ADD_NOTE_SQL);
+    commitAndAwaitReceipt("UPDATE job SET note = 'undelivered' WHERE id = 1");
+    fleet.killNode(HEADQUARTERS);
+    fleet.runCommand("restore", HEADQUARTERS, backupFile);
+    Path script = root.resolve("unsent.sql");
+
+    fleet.runCommand("export", HEADQUARTERS + "/replaced-1", script.toString());
+
+    assertThat(script)
+        .content()
+        .contains("undelivered", "(2, 'paid')")
+        .doesNotContain("stale", "DELETE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exportsConfirmedEditsThatRestoredSiteLacks(boolean isRejected) throws IOException {
     commitAndAwaitReceipt("INSERT INTO job VALUES (2, 'before backup')");
     fleet.runCommand("backup", HEADQUARTERS, backupFile);
     fleet.publishMigration(ADD_NOTE_SQL);
     commitAndAwaitReceipt("UPDATE job SET note = 'with receipt' WHERE id = 1");
     fleet.killNode(HEADQUARTERS);
     fleet.runCommand("sql", HEADQUARTERS, "UPDATE job SET note = 'unsealed' WHERE id = 2");
-    restoreAndRepublish("ALTER TABLE job ADD city TEXT;");
-    TestFleet.waitUntil(
-        "status advises an export", () -> readWarnings(HEADQUARTERS).contains("cannot send"));
+    if (isRejected) {
+      restoreAndRepublish("ALTER TABLE job ADD city TEXT;");
+      TestFleet.waitUntil(
+          "status advises an export", () -> readWarnings(HEADQUARTERS).contains("cannot send"));
+    } else {
+      fleet.runCommand("restore", HEADQUARTERS, backupFile);
+    }
     Path script = root.resolve("unsent.sql");
     String replacedName = HEADQUARTERS + "/replaced-1";
 

@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -95,32 +96,55 @@ public final class EditExporter {
         consumer ->
             sealed.forEachUnconfirmedBatch(
                 includesUnreplicated ? sealed.getReplicatedSequence() : Long.MAX_VALUE, consumer),
+        batch -> false,
         output);
   }
 
   /**
    * Like {@link #exportEdits}, for a file that a restore has replaced. Adds the batches that {@code
    * restored} lacks although they have a receipt, because the restore can have lost that log.
+   *
+   * @param isRejected whether {@code restored} has caught up and rejected the edits. Until then it
+   *     also lacks batches that another depot holds, which are omitted
    */
   public static long exportDeferredEdits(
-      Replica replaced, Replica restored, boolean includesUnreplicated, PrintWriter output) {
+      Replica replaced,
+      Replica restored,
+      boolean isRejected,
+      boolean includesUnreplicated,
+      PrintWriter output) {
     SealedBatches sealed = replaced.getSealedBatches();
+    long replicatedSequence = sealed.getReplicatedSequence();
     long afterSequence =
         Math.min(
-            includesUnreplicated ? sealed.getReplicatedSequence() : Long.MAX_VALUE,
+            includesUnreplicated ? replicatedSequence : Long.MAX_VALUE,
             new AppliedBatches(restored.getDatabase())
                     .selectUnapplied(
-                        sealed.listMissing(restored.getAppliedVector(), 0, Integer.MAX_VALUE))
+                        sealed.listMissing(
+                            restored.getAppliedVector(),
+                            isRejected ? 0 : replicatedSequence,
+                            Integer.MAX_VALUE))
                     .stream()
-                    .mapToLong(batch -> batch.header().sequence() - 1)
+                    .mapToLong(batch -> batch.header().sequence())
+                    .filter(
+                        sequence ->
+                            isRejected || sealed.hasReceiptFrom(sequence, replaced.getSiteId()))
+                    .map(sequence -> sequence - 1)
                     .min()
                     .orElse(Long.MAX_VALUE));
     return exportBatchesAndOutbox(
-        replaced, consumer -> sealed.forEachUnconfirmedBatch(afterSequence, consumer), output);
+        replaced,
+        consumer -> sealed.forEachUnconfirmedBatch(afterSequence, consumer),
+        batch ->
+            !isRejected && sealed.hasReceiptFrom(batch.header().sequence(), replaced.getSiteId()),
+        output);
   }
 
   private static long exportBatchesAndOutbox(
-      Replica replica, Consumer<Consumer<Batch>> batchSource, PrintWriter output) {
+      Replica replica,
+      Consumer<Consumer<Batch>> batchSource,
+      Predicate<Batch> omitsSupersededWrites,
+      PrintWriter output) {
     Database database = replica.getDatabase();
     checkSealable(replica);
     if (!replica.getOutbox().isEmpty()) {
@@ -128,7 +152,7 @@ public final class EditExporter {
           () -> replica.getOutbox().reconcileRows(replica.getSchema().getCatalog()));
     }
     return database.callInSnapshot(
-        () -> new EditExporter(replica, output).writeScript(batchSource));
+        () -> new EditExporter(replica, output).writeScript(batchSource, omitsSupersededWrites));
   }
 
   private static void checkSealable(Replica replica) {
@@ -139,7 +163,8 @@ public final class EditExporter {
     }
   }
 
-  private long writeScript(Consumer<Consumer<Batch>> batchSource) {
+  private long writeScript(
+      Consumer<Consumer<Batch>> batchSource, Predicate<Batch> omitsSupersededWrites) {
     output.print(
         Text.format(
             """
@@ -154,7 +179,7 @@ public final class EditExporter {
     batchSource.accept(
         batch -> {
           editCount += batch.header().editCount();
-          batch.forEachChunk(this::writeChunk);
+          batch.forEachChunk(chunk -> writeChunk(chunk, omitsSupersededWrites.test(batch)));
         });
     try (EditCursor edits = replica.getOutbox().readEdits(catalog)) {
       edits.forEachRemaining(
@@ -216,16 +241,21 @@ public final class EditExporter {
   }
 
   /** A chunk has one folded edit per row, in key order. */
-  private void writeChunk(Chunk chunk) {
+  private void writeChunk(Chunk chunk, boolean omitsSupersededWrites) {
     List<TableEdit> edits = new ArrayList<>();
     for (Section section : chunk.decodeSections()) {
       Table table = catalog.getTable(section.getTableId());
       List<Set<Integer>> constraints = listUniqueColumnIds(table);
       Set<Integer> uniqueColumnIds =
           constraints.stream().flatMap(Set::stream).collect(Collectors.toCollection(TreeSet::new));
+      List<RowState> rows = new ArrayList<>();
+      section.forEachRow(rows::add);
+      if (omitsSupersededWrites) {
+        SupersededWrites.removeWrites(replica, table, rows);
+      }
       uniqueColumnIds.forEach(
-          id -> writeValueRelease(table, table.getColumn(id), constraints, section));
-      section.forEachRow(
+          id -> writeValueRelease(table, table.getColumn(id), constraints, rows));
+      rows.forEach(
           row -> {
             // Another row can have taken a freed UNIQUE value before this row's last write.
             row.cells().stream()
@@ -274,7 +304,7 @@ public final class EditExporter {
    * row that has it. That row gets a temporary value, which its edit overwrites.
    */
   private void writeValueRelease(
-      Table table, Column column, List<Set<Integer>> constraints, Section section) {
+      Table table, Column column, List<Set<Integer>> constraints, List<RowState> rows) {
     if (table.getKeyColumns().contains(column)) {
       return;
     }
@@ -286,7 +316,7 @@ public final class EditExporter {
     Set<String> values = new LinkedHashSet<>();
     List<RowState> writingRows = new ArrayList<>();
     List<RowState> releasingRows = new ArrayList<>();
-    section.forEachRow(
+    rows.forEach(
         row -> {
           Cell cell = row.findCell(column.id());
           if (cell != null) {

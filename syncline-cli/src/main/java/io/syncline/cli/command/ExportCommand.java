@@ -71,16 +71,14 @@ final class ExportCommand extends BaseCommand {
       try (Replica restored =
           Site.openReplicaOnly(siteDirectory, databaseFile, getContext().clock())) {
         if (restored.getSiteId() == replaced.getSiteId()) {
-          // Until the site has caught up and rejected the edits, it also lacks delivered ones.
           Path realDirectory = directory.toRealPath();
           boolean isRejected =
               DeferredEdits.listMarked(siteDirectory).stream()
                   .anyMatch(
                       edits ->
                           edits.directory().equals(realDirectory) && edits.rejectedHash() != 0);
-          return isRejected
-              ? EditExporter.exportDeferredEdits(replaced, restored, includesUnreplicated, output)
-              : EditExporter.exportEdits(replaced, includesUnreplicated, output);
+          return EditExporter.exportDeferredEdits(
+              replaced, restored, isRejected, includesUnreplicated, output);
         }
       }
     }
