@@ -134,6 +134,22 @@ class ConflictTest {
     assertThat(listConflicts(ana)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsNoKnowinglyDeletedInsertAfterSnapshotWithLaterDelete(boolean isWinnerFirst) {
+    Batch insert = fleet.commitBatch(ana, "REPLACE INTO topic VALUES (1, 5)");
+    mergeBatches(office, insert);
+    Batch informedDelete = fleet.commitBatch(office, "DELETE FROM topic");
+    mergeBatches(office, fleet.commitBatch(ben, "DELETE FROM topic"));
+    mergeBatches(ben, insert, informedDelete);
+    Path snapshotFile = directory.resolve("snapshot.db");
+    (isWinnerFirst ? ben : office).writeSnapshot(snapshotFile);
+
+    ana.mergeSnapshot(snapshotFile);
+
+    assertThat(listConflicts(ana)).isEmpty();
+  }
+
   @Test
   void listsTwoRowsThatGotOneKey() {
     String sql = "INSERT INTO job SELECT max(id) + 1, 'new', 'invoice' FROM job";

@@ -460,8 +460,13 @@ final class ConflictRules {
   }
 
   /** The author of the DELETE can have had the column only under another id. */
-  private Timestamp findReplacedTime(DeletedRow deleted, int columnId) {
-    if (!isTransformed(table, columnId)) {
+  private Timestamp findReplacedTime(DeletedRow deleted, Cell cell) {
+    int columnId = cell.columnId();
+    if (deleted
+        .columnTimes()
+        .contains(new DeletedRow.ColumnTime(INSERT_COLUMN_ID, cell.timestamp()))) {
+      return cell.timestamp(); // A superseded DELETE removed the INSERT of this cell.
+    } else if (!isTransformed(table, columnId)) {
       return deleted.getReplacedTime(columnId);
     }
     return deleted.columnTimes().stream()
@@ -480,8 +485,7 @@ final class ConflictRules {
       Timestamp deleteTime = state.deleteTime();
       if (deleteTime != null && !cell.timestamp().isAfter(deleteTime)) {
         writes.add(
-            new LaterWrite(
-                state, deleteTime, findReplacedTime(state.deletedRow(), cell.columnId()), true));
+            new LaterWrite(state, deleteTime, findReplacedTime(state.deletedRow(), cell), true));
       }
       Timestamp insertTime = state.insertTime();
       if (cell.columnId() != INSERT_COLUMN_ID) {

@@ -43,6 +43,10 @@ public final class ReplacedTimes {
       }
     }
     if (source.deleteTime() != null && row.deleteTime() != null) {
+      Timestamp rowTime = source.deletedRow().rowTime();
+      if (isWriteTime(rowTime)) {
+        row = raiseDeletedTime(row, SiteWrite.INSERT_COLUMN_ID, rowTime);
+      }
       for (ColumnTime column : source.deletedRow().columnTimes()) {
         if (isWriteTime(column.time())) {
           row = raiseDeletedTime(row, column.columnId(), column.time());
