@@ -26,6 +26,9 @@ final class Drain {
   /** By this pass, each depot has had a minute for its comparison. */
   private static final int FIRST_DECISION_PASS_INDEX = 11;
 
+  /** By this pass, the decisions have restored any held value. */
+  private static final int FIRST_REWRITE_PASS_INDEX = 18;
+
   private final SimulatedFleet fleet;
   private final HistoryRecorder recorder;
   private final FaultInjector injector;
@@ -56,6 +59,9 @@ final class Drain {
         injector.getMembers().stream()
             .filter(site -> site.isRunning() && site.hasReplica())
             .forEach(this::resolveDifference);
+        if (passIndex >= FIRST_REWRITE_PASS_INDEX && injector.hasDestroyedReferenceValue()) {
+          rewriteReferenceValue();
+        }
       }
     }
     recorder
@@ -72,6 +78,21 @@ final class Drain {
               fleet.getScheduler().getTrace().recordStep(site + " compares with " + resolution);
               recorder.getHistory().addToCounter("decision " + resolution, 1);
               fleet.awaitResult(site.compareContents(resolution).handle((result, failure) -> true));
+            });
+  }
+
+  /** Without an intact copy or a log entry, only a user can restore the value. */
+  private void rewriteReferenceValue() {
+    injector.getMembers().stream()
+        .filter(SimulatedSite::hasReplica)
+        .findFirst()
+        .ifPresent(
+            site -> {
+              fleet.getScheduler().getTrace().recordStep(site + " rewrites the reference row");
+              recorder
+                  .getHistory()
+                  .addToCounter("values rewritten after the loss of every copy", 1);
+              ReferenceRow.rewriteValue(site.getDatabase());
             });
   }
 

@@ -1,8 +1,10 @@
 package io.syncline.sim.simulation.fault;
 
 import io.syncline.sim.simulation.check.HistoryRecorder;
+import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
+import java.nio.file.Files;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,8 @@ public final class FaultInjector {
   private final MembershipFaults membership;
   private final List<FaultGroup> groups;
   private final Map<Fault, BooleanSupplier> injectors = new EnumMap<>(Fault.class);
+  private boolean hasFlippedBit;
+  private boolean hasRemovedLastCopy;
 
   public FaultInjector(SimulatedFleet fleet, HistoryRecorder recorder) {
     context = new FaultContext(fleet, recorder);
@@ -41,9 +45,28 @@ public final class FaultInjector {
 
   /** Returns false if {@code fault} is not possible now, or if it was only prepared. */
   public boolean injectFault(Fault fault) {
+    hasFlippedBit |= fault == Fault.FLIPPED_BIT;
+    boolean canLoseValue = hasFlippedBit && hasIntactReferenceValue();
     boolean isInjected = Objects.requireNonNull(injectors.get(fault)).getAsBoolean();
+    if (canLoseValue) {
+      hasRemovedLastCopy = !hasIntactReferenceValue();
+    }
     membership.clearRevocationsAfterDepotLoss();
     return isInjected;
+  }
+
+  /**
+   * Returns whether a fault has removed the last intact copy of the {@link ReferenceRow}. It is
+   * false if Syncline has overwritten that copy.
+   */
+  public boolean hasDestroyedReferenceValue() {
+    return hasRemovedLastCopy && !hasIntactReferenceValue();
+  }
+
+  private boolean hasIntactReferenceValue() {
+    return getMembers().stream()
+        .map(site -> site.getDirectory().resolve(SimulatedSite.DATABASE_FILE_NAME))
+        .anyMatch(file -> Files.exists(file) && ReferenceRow.hasIntactValue(file));
   }
 
   /** Ends each active fault with about {@code probability}; 1 ends all of them. */

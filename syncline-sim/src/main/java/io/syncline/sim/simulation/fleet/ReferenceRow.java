@@ -2,6 +2,7 @@ package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.time.Clock;
 import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.integrity.Resolution;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -40,6 +41,20 @@ public final class ReferenceRow {
 
   public static boolean isIntact(Database database) {
     return database.queryLong("SELECT content = ? FROM reference", CONTENT) == 1;
+  }
+
+  /** Only reads {@code databaseFile}. Returns false if it is unreadable, as during a join. */
+  public static boolean hasIntactValue(Path databaseFile) {
+    try (Database database = Database.openReadOnly(databaseFile)) {
+      return isIntact(database);
+    } catch (StorageException e) {
+      return false;
+    }
+  }
+
+  /** Commits the intact value as a new edit. */
+  public static void rewriteValue(Database database) {
+    database.execute("UPDATE reference SET content = ?", CONTENT);
   }
 
   /** Returns what a user who knows the right value decides, if the site lists the row. */
