@@ -7,7 +7,8 @@
   releases diverge. That laptop reports the cause, and migrates once its row is corrected.
 - **Failed attempt.** The migration tested each staged value against the new table, and stored the default on an error. The laptop migrated and its
   `sync` succeeded, but headquarters derives the value in its merge and held the row as `apply_error`. That hides the fault from the author, so it was discarded.
-  A complete fix needs the same test in every derivation, exact copies included; that was not built.
+  The same test in every derivation would make sites diverge: once a later migration drops the generated column, 0.2.0 stores the late value
+  itself, as a run of that release shows, and a newer site would store the default.
 - **Cost.** None.
 - **Tests.** `MaskedIndexTest`, `repro/schema/transform_default_breaks_generated_column.py`. The open part:
   `repro/schema/old_transform_breaks_generated_column.py`.

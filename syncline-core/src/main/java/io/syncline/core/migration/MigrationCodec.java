@@ -15,6 +15,7 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.migration.MigrationStep.ExecuteSql;
 import io.syncline.core.migration.MigrationStep.ExecuteTrailingSql;
 import io.syncline.core.migration.MigrationStep.RedefineTable;
+import io.syncline.core.migration.ResidualEffects.KeyState;
 import io.syncline.core.migration.ResidualEffects.TableUse;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
@@ -34,10 +35,11 @@ import java.util.TreeSet;
  * <pre>
  * migration  formatVersion, name, createdAtMillis, isAdopted, sourceHash[16], previousHash[16],
  *            list of step, catalog, list of table use, clock, list of (siteId, appliedClock),
- *            list of batch
+ *            list of batch, list of key state (omitted if empty)
  * step       id of the redefined table or 0, sql, isTrailing
  * table use  tableId, list of column id, list of key, hasUnlistedKeys
  * batch      tableId, batch header, hash[16], bodyByteCount, list of block hash[16]
+ * key state  tableId, isCleared, counter, isCounterLowered
  * </pre>
  */
 final class MigrationCodec {
@@ -121,6 +123,9 @@ final class MigrationCodec {
           output.writeVarint(entry.getValue());
         });
     writeList(writer, effects.batches(), MigrationCodec::writeBatch);
+    if (!effects.keyStates().isEmpty()) {
+      writeList(writer, effects.keyStates(), MigrationCodec::writeKeyState);
+    }
   }
 
   private static ResidualEffects readResidualEffects(ByteReader reader, int formatVersion) {
@@ -131,7 +136,29 @@ final class MigrationCodec {
         .forEach(entry -> appliedClocks.put(entry.getKey(), entry.getValue()));
     List<ResidualBatch> batches =
         formatVersion == 2 ? List.of() : readList(reader, MigrationCodec::readBatch);
-    return new ResidualEffects(tables, clock, Map.copyOf(appliedClocks), batches);
+    List<KeyState> keyStates = List.of();
+    if (formatVersion >= 3 && reader.hasRemaining()) {
+      keyStates = readList(reader, MigrationCodec::readKeyState);
+      if (keyStates.isEmpty()) {
+        throw new MalformedDataException("an empty list of key states follows the migration");
+      }
+    }
+    return new ResidualEffects(tables, clock, Map.copyOf(appliedClocks), batches, keyStates);
+  }
+
+  private static void writeKeyState(ByteWriter writer, KeyState state) {
+    writer.writeVarint(state.tableId());
+    writeFlag(writer, state.isCleared());
+    writer.writeVarint(state.counter());
+    writeFlag(writer, state.isCounterLowered());
+  }
+
+  private static KeyState readKeyState(ByteReader reader) {
+    return new KeyState(
+        reader.readInt("tableId"),
+        readFlag(reader, "isCleared"),
+        reader.readVarint(),
+        readFlag(reader, "isCounterLowered"));
   }
 
   private static void writeBatch(ByteWriter writer, ResidualBatch batch) {

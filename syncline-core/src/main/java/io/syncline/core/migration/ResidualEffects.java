@@ -14,13 +14,24 @@ import java.util.Set;
  * @param appliedClocks by site id, the clock of the last edit that headquarters had when they ran
  * @param batches the statements' edits, which every site merges in the migration's transaction;
  *     empty before format version 3, where they are ordinary edits of headquarters
+ * @param keyStates what later migrations need to assign keys in the tables that the file changed
  */
 public record ResidualEffects(
     List<TableUse> tables,
     long clock,
     Map<Integer, Long> appliedClocks,
-    List<ResidualBatch> batches) {
+    List<ResidualBatch> batches,
+    List<KeyState> keyStates) {
   public static final ResidualEffects NONE = new ResidualEffects(List.of(), 0, Map.of(), List.of());
+
+  /** Creates effects without {@link #keyStates}. */
+  public ResidualEffects(
+      List<TableUse> tables,
+      long clock,
+      Map<Integer, Long> appliedClocks,
+      List<ResidualBatch> batches) {
+    this(tables, clock, appliedClocks, batches, List.of());
+  }
 
   /** Returns the hashes of the blocks of all {@link #batches}. */
   public List<Hash> listBlockHashes() {
@@ -42,4 +53,13 @@ public record ResidualEffects(
    */
   public record TableUse(
       int tableId, Set<Integer> columnIds, Set<RowKey> keys, boolean hasUnlistedKeys) {}
+
+  /**
+   * How the file left a table with an INTEGER PRIMARY KEY.
+   *
+   * @param isCleared whether it ran a DELETE without a condition, and left no row
+   * @param counter the declared AUTOINCREMENT counter, or 0
+   * @param isCounterLowered whether {@code counter} was greater before the file
+   */
+  public record KeyState(int tableId, boolean isCleared, long counter, boolean isCounterLowered) {}
 }

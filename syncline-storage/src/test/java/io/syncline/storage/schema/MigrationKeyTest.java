@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.KeyLayout;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The keys of the rows that a migration inserts. */
@@ -160,6 +164,101 @@ class MigrationKeyTest {
     assertThat(fleet.laptop.getDatabase().queryLong("SELECT id FROM state"))
         .isGreaterThan(mergedKey)
         .matches(key -> KeyLayout.isKeyOfSite(key, 0));
+  }
+
+  @Test
+  void lateDeleteDoesNotShiftRefilledKeys() {
+    createStateTable("");
+    fleet.laptop.getSchema().setPin(fleet.laptop.getSchema().getVersion());
+    fleet.migrate("DELETE FROM state");
+    fleet.editRows(fleet.laptop, "DELETE FROM state WHERE id = 1");
+    fleet.syncAll();
+    fleet.laptop.getSchema().clearPin();
+    fleet.migrate("ALTER TABLE state RENAME TO phase");
+    fleet.migrate("INSERT INTO phase(name) VALUES ('Open')");
+
+    assertRows("SELECT id FROM phase", "1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM state; DELETE FROM sqlite_sequence",
+        "DELETE FROM state | UPDATE sqlite_sequence SET seq = 1 WHERE name = 'state'",
+        "UPDATE sqlite_sequence SET seq = 1000 WHERE name = 'state'",
+        "UPDATE sqlite_sequence SET seq = 1000 | UPDATE sqlite_sequence SET seq = seq - 500",
+        "INSERT INTO state VALUES (1000, ''); DELETE FROM state WHERE id = 1000",
+        "UPDATE sqlite_sequence SET seq = 1000 | DELETE FROM state"
+      })
+  void laterMigrationContinuesRecordedCounter(String files) {
+    createStateTable("AUTOINCREMENT");
+    for (String sql : files.split("\\|", -1)) {
+      fleet.migrate(sql);
+    }
+    fleet.migrate("INSERT INTO state(name) VALUES ('new')");
+
+    String query = "SELECT * FROM state";
+    assertRows(query, TestSite.queryRows(fleet.plain, query).toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 0", "'', 1", "AUTOINCREMENT, 0", "AUTOINCREMENT, 1"})
+  void doesNotReuseKeyDeletedAfterClearingMigration(String keyword, int siteIndex) {
+    createStateTable(keyword);
+    Replica site = fleet.replicas.get(siteIndex);
+    fleet.editRows(site, "UPDATE state SET name = 'old'");
+    fleet.migrate("DELETE FROM state;" + (keyword.isEmpty() ? "" : "DELETE FROM sqlite_sequence"));
+    fleet.editRows(site, "INSERT INTO state VALUES (1, 'temporary')");
+    fleet.syncAll();
+    fleet.editRows(site, "DELETE FROM state");
+    fleet.syncAll();
+    fleet.migrate("INSERT INTO state(name) VALUES ('new')");
+
+    assertRows("SELECT id FROM state", "3");
+  }
+
+  @Test
+  void conditionalDeleteAfterReseedingDoesNotReleaseKeys() {
+    createStateTable("");
+    fleet.migrate("DELETE FROM state; INSERT INTO state(name) VALUES ('Open'), ('Done')");
+    fleet.editRows(fleet.headquarters, "DELETE FROM state WHERE id = 1");
+    fleet.migrate("DELETE FROM state WHERE id = 2");
+    fleet.migrate("INSERT INTO state(name) VALUES ('new')");
+
+    assertRows("SELECT id FROM state", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "AUTOINCREMENT"})
+  void generatedHistoryReusesKeysOnlyAfterClearingMigration(String keyword) {
+    createStateTable(keyword);
+    SplittableRandom random = new SplittableRandom(1);
+    Set<Long> usedKeys = new HashSet<>(Set.of(1L, 2L));
+    for (int step = 0; step < 60; step++) {
+      switch (random.nextInt(5)) {
+        case 0 -> {
+          fleet.migrate("DELETE FROM state");
+          usedKeys.removeIf(key -> keyword.isEmpty());
+        }
+        case 1 -> fleet.migrate("DELETE FROM state WHERE id > " + random.nextInt(2));
+        case 2 -> {
+          fleet.editRows(fleet.replicas.get(random.nextInt(2)), "DELETE FROM state");
+          fleet.syncAll();
+        }
+        default -> {
+          fleet.migrate("INSERT INTO state(name) VALUES ('new')");
+          long key = fleet.laptop.getDatabase().queryLong("SELECT max(id) FROM state");
+          assertThat(usedKeys.add(key)).as("step=%d, key=%d", step, key).isTrue();
+        }
+      }
+    }
+  }
+
+  private void createStateTable(String keyword) {
+    fleet.migrate(
+        "CREATE TABLE state(id INTEGER PRIMARY KEY "
+            + keyword
+            + ", name TEXT); INSERT INTO state(name) VALUES ('open'), ('done')");
   }
 
   private void assertRows(String query, String... expectedRows) {

@@ -53,7 +53,9 @@ final class DataTracer {
     }
     boolean isTransform =
         !entry.isOutline()
-            && (UpdateStatement.parse(statement).map(this::traceUpdate).orElse(false)
+            && (UpdateStatement.parse(statement)
+                    .map(update -> traceUpdate(update, statement.getTokens().get(1).matches("OR")))
+                    .orElse(false)
                 || CopyStatement.parse(statement)
                     .map(copy -> traceCopy(copy, entry.line()))
                     .orElse(false));
@@ -113,7 +115,7 @@ final class DataTracer {
             expression.isEmpty()));
   }
 
-  private boolean traceUpdate(UpdateStatement update) {
+  private boolean traceUpdate(UpdateStatement update, boolean hasOrClause) {
     TableLineage table = draft.findLineage(update.tableName());
     if (table == null
         || table.getOrigin() == null
@@ -122,20 +124,22 @@ final class DataTracer {
       return false;
     }
     RowExpressions expressions = new RowExpressions(evaluator, table, update.alias(), false);
+    String condition =
+        hasOrClause ? joinTokens(update.condition()) : formatCondition(update, table);
     Map<String, ColumnState> states = new LinkedHashMap<>();
     update
         .assignments()
         .forEach(
-            (name, value) -> {
+            (name, assignedValue) -> {
+              List<Token> value =
+                  hasOrClause ? assignedValue : replaceCopiedNull(table, name, assignedValue);
               List<Token> tokens =
-                  update.condition().isEmpty()
+                  condition.isEmpty()
                       ? value
                       : Tokenizer.tokenize(
                           Text.format(
                               "CASE WHEN %s THEN %s ELSE %s END",
-                              joinTokens(update.condition()),
-                              joinTokens(value),
-                              quoteIdentifier(name)));
+                              condition, joinTokens(value), quoteIdentifier(name)));
               ColumnState state =
                   traceValue(
                       table,
@@ -154,6 +158,46 @@ final class DataTracer {
     states.forEach(table::setState);
     table.markWritten();
     return true;
+  }
+
+  /**
+   * Returns the WHERE expression of {@code update}, extended to exclude the rows that a NOT NULL ON
+   * CONFLICT IGNORE skips. It is empty if every row is updated.
+   */
+  private static String formatCondition(UpdateStatement update, TableLineage table) {
+    String condition = joinTokens(update.condition());
+    String nullTests =
+        update.assignments().entrySet().stream()
+            .filter(assignment -> table.hasNullAction(assignment.getKey(), "ignore"))
+            .map(Map.Entry::getValue)
+            .filter(value -> value.size() > 1 || value.get(0).isIdentifier())
+            .map(value -> "(" + joinTokens(value) + ") IS NOT NULL")
+            .collect(Collectors.joining(" AND "));
+    return condition.isEmpty() || nullTests.isEmpty()
+        ? condition + nullTests
+        : Text.format("(%s) AND %s", condition, nullTests);
+  }
+
+  /**
+   * Applies NOT NULL ON CONFLICT REPLACE to a {@code value} that is a column or NULL. Any other
+   * expression that gives NULL fails, which also stores the default and lists the late edit.
+   */
+  private List<Token> replaceCopiedNull(TableLineage table, String columnName, List<Token> value) {
+    Token lastToken = value.get(value.size() - 1);
+    boolean isCopy =
+        lastToken.isIdentifier()
+            && (value.size() == 1 || (value.size() == 3 && value.get(1).matches(".")));
+    if (!isCopy || !table.hasNullAction(columnName, "replace")) {
+      return value;
+    }
+    return new RowExpressions(evaluator, table, "", false)
+        .translateDefault(columnName)
+        .filter(expression -> !isSameName(expression.sql(), "NULL"))
+        .map(
+            expression ->
+                Tokenizer.tokenize(
+                    Text.format("coalesce(%s, %s)", joinTokens(value), expression.sql())))
+        .orElse(value);
   }
 
   private boolean traceCopy(CopyStatement copy, int line) {

@@ -215,7 +215,7 @@ public final class SchemaDraft implements AutoCloseable {
     }
     dependsOnRows = true;
     if (entry.parsed().findWrittenTables().stream().anyMatch(SqlText::isReservedName)) {
-      diagnostics.addLineEffect(entry.line(), "affects only the keys that this file assigns");
+      diagnostics.addLineEffect(entry.line(), "affects only the keys that migrations assign");
     } else {
       boolean isTransform = dataTracer.traceStatement(entry, session.isEnforcingForeignKeys());
       // A copy becomes residual if its target does not continue its source.

@@ -205,6 +205,16 @@ final class TableLineage {
                 .anyMatch(constraint -> constraint.conflictAction().equals(action)));
   }
 
+  /** Returns whether {@code columnName} declares NOT NULL ON CONFLICT {@code action}. */
+  boolean hasNullAction(String columnName, String action) {
+    return definition.findColumn(columnName).stream()
+        .flatMap(column -> column.constraints().stream())
+        .filter(constraint -> constraint.kind() == Constraint.Kind.NOT_NULL)
+        .reduce((first, second) -> second) // SQLite uses the last clause.
+        .filter(constraint -> constraint.conflictAction().equals(action))
+        .isPresent();
+  }
+
   /** Returns the column that {@code name} denotes, also as a name of the rowid. */
   Optional<TableInfo.ColumnInfo> resolveColumn(String name) {
     boolean isRowidAlias = info.hasRowidAlias() && isRowidName(name);

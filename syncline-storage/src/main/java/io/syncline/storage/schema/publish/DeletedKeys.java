@@ -9,6 +9,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.capture.KeyLayout;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -29,6 +30,8 @@ import java.util.concurrent.atomic.LongAccumulator;
 final class DeletedKeys {
   private final ReplicaSchema replica;
   private final Database database;
+  private final KeyStateHistory history;
+  private final Set<String> clearedNames = new HashSet<>();
   private final Map<String, Long> maxKeysByTable = new HashMap<>();
   private final Set<Integer> writtenTableIds = new HashSet<>();
 
@@ -36,7 +39,12 @@ final class DeletedKeys {
   private final Map<String, Set<String>> aliasesByName = new HashMap<>();
 
   /** {@code replica} has no unsealed edits. {@code script} writes {@code writtenTables}. */
-  DeletedKeys(ReplicaSchema replica, MigrationScript script, List<Table> writtenTables) {
+  DeletedKeys(
+      ReplicaSchema replica,
+      MigrationScript script,
+      List<Table> writtenTables,
+      KeyStateHistory history) {
+    this.history = history;
     this.replica = replica;
     database = replica.getDatabase();
     writtenTables.forEach(table -> writtenTableIds.add(table.getId()));
@@ -62,7 +70,8 @@ final class DeletedKeys {
                 .flatMap(alias -> replica.getCatalog().findLiveTable(alias).stream())
                 .filter(table -> writtenTableIds.contains(table.getId()))
                 .filter(table -> TableInfo.readTable(database, table.getName()).hasRowidAlias())
-                .mapToLong(table -> scanTombstones(table, /* skipsEmptiedTable= */ true))
+                .filter(table -> !hasReleasedKeys(table))
+                .mapToLong(this::scanTombstones)
                 .max()
                 .orElse(0L));
   }
@@ -70,7 +79,7 @@ final class DeletedKeys {
   /** Returns the largest INTEGER PRIMARY KEY of the rows and tombstones of {@code table}, or 0. */
   long findMaxUsedKey(Table table) {
     return Math.max(
-        scanTombstones(table, /* skipsEmptiedTable= */ false),
+        scanTombstones(table),
         database.queryLong(
             Text.format(
                 "SELECT max(%1$s) FROM %2$s WHERE %1$s < ?",
@@ -87,13 +96,48 @@ final class DeletedKeys {
     Set<String> aliases = getAliases(tableName);
     if (aliases.stream()
         .flatMap(alias -> replica.getCatalog().findLiveTable(alias).stream())
-        .anyMatch(this::hasRows)) {
+        .anyMatch(table -> hasRows(database, table))) {
       releaseKeys(tableName);
     }
   }
 
+  /** Records a DELETE without a condition on {@code tableName}. */
+  void recordClearing(String tableName) {
+    clearedNames.addAll(getAliases(tableName));
+    releaseKeys(tableName);
+  }
+
+  boolean isClearedByScript(String tableName) {
+    return clearedNames.contains(foldCase(tableName));
+  }
+
+  /**
+   * Returns whether an earlier migration cleared {@code table}, and the table has neither a row nor
+   * a tombstone from that version or a later one.
+   */
+  boolean hasReleasedKeys(Table table) {
+    Migration migration = history.findClearingMigration(table).orElse(null);
+    if (migration == null || hasRows(database, table)) {
+      return false;
+    }
+    Map<Integer, Timestamp> lastDeletesBySiteId = new HashMap<>();
+    new RowClocks(database)
+        .forEachClock(
+            table,
+            clock -> {
+              Timestamp time = clock.deleteTime();
+              if (time != null && time.isAfter(lastDeletesBySiteId.get(time.siteId()))) {
+                lastDeletesBySiteId.put(time.siteId(), time);
+              }
+            });
+    AppliedBatches batches = new AppliedBatches(database);
+    return lastDeletesBySiteId.values().stream()
+        .filter(time -> migration.getResidualEffects().isLate(time.siteId(), time.clock()))
+        .allMatch(time -> batches.precedesVersion(time, migration.getVersion()));
+  }
+
   /** Lets the script assign the deleted keys of {@code tableName} again. */
-  void releaseKeys(String tableName) {
+  private void releaseKeys(String tableName) {
     getAliases(tableName).forEach(alias -> maxKeysByTable.put(alias, 0L));
   }
 
@@ -107,27 +151,20 @@ final class DeletedKeys {
     return aliasesByName.getOrDefault(foldCase(name), Set.of(foldCase(name)));
   }
 
-  private boolean hasRows(Table table) {
+  static boolean hasRows(Database database, Table table) {
     return database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.getName()) + " LIMIT 1")
         != 0;
   }
 
-  /** With {@code skipsEmptiedTable}, returns 0 if an earlier migration has emptied the table. */
-  private long scanTombstones(Table table, boolean skipsEmptiedTable) {
-
+  private long scanTombstones(Table table) {
     long maxRowid =
         database.queryLong("SELECT max(rowid) FROM " + quoteIdentifier(table.getName()));
-    Timestamp[] lastDeleteTime = {Timestamp.ZERO};
     LongAccumulator maxKey = new LongAccumulator(Math::max, 0);
     new RowClocks(database)
         .forEachClock(
             table,
             RowKey.of(table, List.of(Value.ofInteger(maxRowid))),
             clock -> {
-              Timestamp deleteTime = clock.deleteTime();
-              if (deleteTime != null && deleteTime.isAfter(lastDeleteTime[0])) {
-                lastDeleteTime[0] = deleteTime;
-              }
               if (clock.key().getValues().get(0) instanceof Value.IntegerValue key
                   && key.value()
                       < KeyLayout.MIN_LARGE_KEY / 2) { // Deleting larger keys frees them.
@@ -135,11 +172,6 @@ final class DeletedKeys {
               }
               return true;
             });
-    return skipsEmptiedTable
-            && table.getKeyReuseVersion() > 0
-            && lastDeleteTime[0].siteId() == Migration.RESIDUAL_SITE_ID
-            && !hasRows(table)
-        ? 0
-        : maxKey.get();
+    return maxKey.get();
   }
 }

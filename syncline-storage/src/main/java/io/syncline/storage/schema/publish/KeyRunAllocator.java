@@ -59,7 +59,7 @@ final class KeyRunAllocator {
           && !entry.isOutline()
           && !statement.containsSequence("WHERE")) {
         String clearedName = statement.findWrittenTables().get(0);
-        deletedKeys.releaseKeys(clearedName);
+        deletedKeys.recordClearing(clearedName);
         lastKeysByTable.replaceAll((name, key) -> SqlText.isSameName(name, clearedName) ? 0L : key);
       }
 

@@ -6,6 +6,7 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualBatch;
 import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.migration.ResidualEffects.KeyState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.schema.Table;
@@ -52,6 +53,7 @@ public final class MigrationDryRun implements AutoCloseable {
   private final ResidualBlocks blocks;
   private final Map<Integer, Long> appliedClocks = new TreeMap<>();
   private final List<Result> results = new ArrayList<>();
+  private final KeyStateHistory keyHistory = new KeyStateHistory();
   private long clock;
   private ChainHead residualHead = new ChainHead(0, Hash.ZERO, 0);
 
@@ -86,6 +88,7 @@ public final class MigrationDryRun implements AutoCloseable {
     database.executeScript("PRAGMA synchronous = OFF");
     copy = replica.getSchema();
     blocks = new ResidualBlocks(database);
+    copy.getMigrations().forEach(keyHistory::addMigration);
     copy.getMigrations().stream()
         .flatMap(migration -> migration.getResidualEffects().batches().stream())
         .forEach(batch -> residualHead = batch.toChainHead());
@@ -175,9 +178,10 @@ public final class MigrationDryRun implements AutoCloseable {
     if (amounts.addAll(new LocalRemovals(draft).describeAmounts(copy))) {
       new DropArchive(site).createDirectory();
     }
-    if (script != null) {
-      PlainScriptRun.runScript(copy, script, draft.getHeader().createdAtMillis(), resultFile);
-    }
+    List<KeyState> keyStates =
+        script == null
+            ? List.of()
+            : PlainScriptRun.runScript(copy, script, draft, keyHistory, resultFile);
     copy.addMigration(draft);
     Migration leadingPart =
         new Migration(
@@ -188,7 +192,7 @@ public final class MigrationDryRun implements AutoCloseable {
         script == null
             ? new ResidualEffects(
                 List.of(), 0, canMissLateEdits(plan) ? appliedClocks : Map.of(), List.of())
-            : applyDifferences(draft, script, amounts);
+            : applyDifferences(draft, script, keyStates, amounts);
     copy.getRunner().runInTransaction(() -> copy.getRunner().runTrailingSteps(draft));
     Migration.Header header = draft.getHeader();
     Hash previousHash =
@@ -202,13 +206,17 @@ public final class MigrationDryRun implements AutoCloseable {
             draft.getSteps(),
             draft.getCatalog(),
             effects);
+    keyHistory.addMigration(migration);
     results.add(new Result(plan, migration, amounts));
     return migration;
   }
 
   /** Encodes and merges what the result of the plain run has beyond that of the transforms. */
   private ResidualEffects applyDifferences(
-      Migration draft, MigrationPlan.DataScript script, List<String> amounts) {
+      Migration draft,
+      MigrationPlan.DataScript script,
+      List<KeyState> keyStates,
+      List<String> amounts) {
     Map<Integer, ResidualEffects.TableUse> uses = new TreeMap<>();
     script
         .usedColumnIds()
@@ -239,7 +247,11 @@ public final class MigrationDryRun implements AutoCloseable {
       copy.getRunner().runInTransaction(() -> mergeBatches(draft, batches));
     }
     return new ResidualEffects(
-        List.copyOf(uses.values()), batches.isEmpty() ? 0 : clock, appliedClocks, batches);
+        List.copyOf(uses.values()),
+        batches.isEmpty() ? 0 : clock,
+        appliedClocks,
+        batches,
+        keyStates);
   }
 
   private Optional<ResidualBatch> encodeDifference(

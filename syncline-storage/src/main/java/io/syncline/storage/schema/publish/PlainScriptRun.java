@@ -1,6 +1,8 @@
 package io.syncline.storage.schema.publish;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualEffects.KeyState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
@@ -23,15 +25,16 @@ import io.syncline.storage.sqlite.SchemaTable;
 import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Runs a migration file as it is written, on a disposable copy of the replica from which everything
  * particular to Syncline and to the site is removed. The result defines the migration.
  */
 final class PlainScriptRun {
-  /** In earlier migration formats, an added AUTOINCREMENT has the same text as a declared one. */
-  private static final int MIN_MARKED_KEYWORD_FORMAT = 3;
+  private static final Pattern SEQUENCE_TABLE_NAME = Pattern.compile("(?i)sqlite_sequence");
 
   private final Database database;
   private final KeyRunAllocator keyAllocator;
@@ -54,46 +57,41 @@ final class PlainScriptRun {
 
   /**
    * Writes to {@code resultFile} what {@code script} makes of the rows of {@code replica} at the
-   * time {@code epochMillis}.
+   * creation time of {@code draft}. Returns the key states for that migration to record.
    */
-  static void runScript(
-      ReplicaSchema replica, MigrationPlan.DataScript script, long epochMillis, Path resultFile) {
+  static List<KeyState> runScript(
+      ReplicaSchema replica,
+      MigrationPlan.DataScript script,
+      Migration draft,
+      KeyStateHistory history,
+      Path resultFile) {
+    long epochMillis = draft.getHeader().createdAtMillis();
     DatabaseFiles.copyPages(replica.getDatabase(), resultFile);
     try (FixedTimeFunctions timeFunctions = new FixedTimeFunctions(epochMillis);
         Database database = Database.open(resultFile, Clock.SYSTEM)) {
       timeFunctions.installOn(database, script.sql());
       database.executeScript("PRAGMA synchronous = OFF");
       MigrationScript statements = new MigrationScript(script.sql());
-      DeletedKeys deletedKeys = new DeletedKeys(replica, statements, script.writtenTables());
+      DeletedKeys deletedKeys =
+          new DeletedKeys(replica, statements, script.writtenTables(), history);
       PlainScriptRun run = new PlainScriptRun(database, replica.getCatalog(), deletedKeys);
       database.runInTransaction(() -> run.restoreDeclaredSchema(replica.getCatalog(), script));
-      script.writtenTables().stream()
-          .filter(table -> run.hasDeclaredAutoincrement(replica, table))
-          .forEach(table -> run.raiseCounter(table, deletedKeys.findMaxUsedKey(table)));
+      DeclaredCounters counters = new DeclaredCounters(database, replica, deletedKeys, history);
+      boolean usesAllCounters = SEQUENCE_TABLE_NAME.matcher(script.sql()).find();
+      replica.getCatalog().getLiveTables().stream()
+          .filter(
+              table ->
+                  usesAllCounters
+                      || script.writtenTables().stream()
+                          .anyMatch(
+                              written ->
+                                  written.getId() == table.getId()
+                                      || SqlText.isSameName(written.getName(), table.getName())))
+          .forEach(counters::restoreCounter);
       run.runStatements(statements);
-    }
-  }
-
-  /** Call after {@link #restoreDeclaredSchema}. */
-  private boolean hasDeclaredAutoincrement(ReplicaSchema replica, Table table) {
-    return replica
-            .findMigration(table.getCreatedVersion())
-            .filter(migration -> migration.getFormatVersion() >= MIN_MARKED_KEYWORD_FORMAT)
-            .isPresent()
-        && SchemaObject.find(database, "table", table.getName())
-            .filter(object -> object.parseSql().containsSequence("AUTOINCREMENT"))
-            .isPresent();
-  }
-
-  /** Merges do not advance the AUTOINCREMENT counter. */
-  private void raiseCounter(Table table, long maxKey) {
-    if (maxKey > 0
-        && database.execute(
-                "UPDATE sqlite_sequence SET seq = max(seq, ?) WHERE name = ?",
-                maxKey,
-                table.getName())
-            == 0) {
-      database.execute("INSERT INTO sqlite_sequence VALUES (?, ?)", table.getName(), maxKey);
+      return draft.getCatalog().getLiveTables().stream()
+          .flatMap(table -> counters.findKeyState(table, draft.getVersion()).stream())
+          .toList();
     }
   }
 

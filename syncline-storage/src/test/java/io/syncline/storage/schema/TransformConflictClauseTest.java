@@ -1,0 +1,38 @@
+package io.syncline.storage.schema;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transforms of columns whose NOT NULL constraint declares a conflict action. */
+class TransformConflictClauseTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE job SET due = date(note)",
+        "UPDATE job SET due = note; ALTER TABLE job DROP note",
+        "UPDATE job SET due = date(due), visits = visits + 1 WHERE id = 1 OR id > 3",
+        "UPDATE job AS j SET (visits, DUE) = (7, j.note)",
+        "UPDATE job SET due = NULL, visits = 7",
+        "UPDATE job SET due = 'never', visits = 7",
+        "UPDATE job SET state = note, visits = 7",
+        "ALTER TABLE job RENAME due TO day; UPDATE job SET day = note; UPDATE job SET note = day"
+      })
+  void lateRowsGetResultOfPlainSqlite(String sql, @TempDir Path directory) {
+    try (MigrationFleet fleet = new MigrationFleet(directory)) {
+      fleet.migrate(
+          """
+          CREATE TABLE job(id INTEGER PRIMARY KEY, due TEXT NOT NULL ON CONFLICT IGNORE, note TEXT,
+            visits INT, state TEXT NOT NULL ON CONFLICT REPLACE DEFAULT 'open');
+          INSERT INTO job VALUES (1, 'soon', NULL, 1, 'a'), (2, '2026-01-01 08:00', '2026-02-02', 2, 'b')""");
+      fleet.editRows(
+          fleet.laptop, "INSERT INTO job SELECT id + 4, due, note, visits, state FROM job");
+      fleet.editRows(fleet.laptop, "UPDATE job SET due = 'later', note = NULL WHERE id < 3");
+
+      fleet.migrate(sql);
+
+      fleet.assertEqualsPlainSqlite();
+    }
+  }
+}
