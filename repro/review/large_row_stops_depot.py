@@ -39,7 +39,9 @@ def write_large_row(fleet: Fleet, is_control: bool) -> None:
         except subprocess.TimeoutExpired:
             pass
     print((fleet.root / "hq.log").read_text())
-    check_equal((exit_codes, result.returncode), ([], 0), "exit codes of the restarted depot, and of compare")
+    check_equal(
+        (exit_codes, result.returncode), ([], 0), f"exit codes of the restarted depot, and of compare ({result.stderr})"
+    )
 
 
 run_scenario(write_large_row)

@@ -36,6 +36,7 @@ final class ComparisonConnection implements Link.Listener {
   private ByteString history = ByteString.EMPTY;
   private ByteString fragments = ByteString.EMPTY;
   private long collectedClock;
+  private boolean awaitsMerge;
   private int waitingHeartbeatCount;
 
   ComparisonConnection(NodeServices services, Address address) {
@@ -52,6 +53,11 @@ final class ComparisonConnection implements Link.Listener {
             services.getSettings().heartbeatMillis(),
             () -> link.runHeartbeat(MAX_SILENT_HEARTBEAT_COUNT));
     handshake = outbound.getResult().thenRun(() -> link.setListener(this));
+  }
+
+  /** Sets whether the depot merges the edits that this site has applied before it answers. */
+  void setAwaitsMerge(boolean value) {
+    awaitsMerge = value;
   }
 
   /** Returns the depot, once it has replied. */
@@ -119,7 +125,8 @@ final class ComparisonConnection implements Link.Listener {
 
   private void sendFrames(ComparisonRequest request) {
     boolean canFragment = link.getProtocolVersion() >= MIN_FRAGMENT_PROTOCOL_VERSION;
-    ComparisonRequest sent = request.toBuilder().setAcceptsFragments(canFragment).build();
+    ComparisonRequest sent =
+        request.toBuilder().setAcceptsFragments(canFragment).setAwaitsMerge(awaitsMerge).build();
     if (!ComparisonMessages.exceedsFrame(sent)) {
       sendFrame(sent);
     } else if (canFragment) {

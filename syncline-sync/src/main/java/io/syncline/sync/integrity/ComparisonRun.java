@@ -39,24 +39,30 @@ final class ComparisonRun {
   private final ComparisonSchedule schedule;
   private final StructureCheck structure;
   private final Resolution resolution;
+  private final boolean awaitsMerge;
   private final List<Supplier<ComparisonConnection>> depots = new ArrayList<>();
   private final Map<Address, ComparisonConnection> connections = new LinkedHashMap<>();
   private final CompletableFuture<Void> end = new CompletableFuture<>();
   private long comparedByteCount;
 
-  /** Without {@code addresses}, the run only checks the structure of the file. */
+  /**
+   * Without {@code addresses}, the run only checks the structure of the file. With {@code
+   * awaitsMerge}, a depot that is still merging delays the run instead of postponing it.
+   */
   ComparisonRun(
       NodeServices services,
       StorageWorker<Replica> reader,
       RepairWriter writer,
       ComparisonSchedule schedule,
       List<Address> addresses,
-      Resolution resolution) {
+      Resolution resolution,
+      boolean awaitsMerge) {
     this.services = services;
     this.reader = reader;
     this.writer = writer;
     this.schedule = schedule;
     this.resolution = resolution;
+    this.awaitsMerge = awaitsMerge;
     structure = new StructureCheck(services, reader);
     addresses.stream()
         .distinct()
@@ -191,7 +197,9 @@ final class ComparisonRun {
     if (end.isDone()) {
       throw new PostponedException("the sync was stopped");
     }
-    return connections.computeIfAbsent(
-        address, unused -> new ComparisonConnection(services, address));
+    ComparisonConnection connection =
+        connections.computeIfAbsent(address, unused -> new ComparisonConnection(services, address));
+    connection.setAwaitsMerge(awaitsMerge);
+    return connection;
   }
 }

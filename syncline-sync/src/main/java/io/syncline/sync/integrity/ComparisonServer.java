@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.protocol.wire.ComparisonReply;
@@ -138,7 +139,9 @@ public final class ComparisonServer {
       return;
     }
     link.suspendUntil(
-        answerRequest(link.getPeer(), request).whenComplete(release),
+        awaitMerge(request)
+            .thenCompose(unused -> answerRequest(link.getPeer(), request))
+            .whenComplete(release),
         reply -> {
           if (!ComparisonMessages.exceedsFrame(reply)) {
             link.send(Message.newBuilder().setComparisonReply(reply));
@@ -167,6 +170,14 @@ public final class ComparisonServer {
                             .setIsContinued(isContinued)));
           }
         });
+  }
+
+  /** After a failed merge, the answer is a postponement. */
+  private CompletableFuture<Boolean> awaitMerge(ComparisonRequest request) {
+    VersionVector peerApplied = new VersionVector(request.getAppliedMap());
+    return request.getAwaitsMerge() && !services.getApplier().getApplied().covers(peerApplied)
+        ? services.getApplier().awaitApplied(peerApplied).exceptionally(failure -> false)
+        : CompletableFuture.completedFuture(true);
   }
 
   private static void sendPart(Link link, ComparisonReply.Builder part) {

@@ -107,6 +107,7 @@ public final class ContentComparer {
         depots,
         Resolution.AUTOMATIC,
         isAfterRound,
+        /* awaitsMerge= */ false,
         () -> schedule.isOwned() && schedule.isRunDue(isAfterRound));
   }
 
@@ -117,6 +118,7 @@ public final class ContentComparer {
         depots,
         resolution,
         true,
+        /* awaitsMerge= */ true,
         () -> {
           schedule.requestFullPass();
           return true;
@@ -182,6 +184,7 @@ public final class ContentComparer {
       List<Address> depots,
       Resolution resolution,
       boolean repeatsUnresolved,
+      boolean awaitsMerge,
       BooleanSupplier isPartDue) {
     CompletableFuture<ComparisonResult> result =
         lastRun
@@ -203,7 +206,8 @@ public final class ContentComparer {
                                       : new TreeSet<RowReference>(),
                                   isDue || schedule.isFullPassDue());
                             }))
-            .thenCompose(work -> startRun(depots, resolution, work.getKey(), work.getValue()))
+            .thenCompose(
+                work -> startRun(depots, resolution, awaitsMerge, work.getKey(), work.getValue()))
             .whenComplete(this::logOutcome);
     lastRun = result;
     return result;
@@ -231,9 +235,13 @@ public final class ContentComparer {
   }
 
   private CompletableFuture<ComparisonResult> startRun(
-      List<Address> depots, Resolution resolution, Set<RowReference> rows, boolean isPartDue) {
+      List<Address> depots,
+      Resolution resolution,
+      boolean awaitsMerge,
+      Set<RowReference> rows,
+      boolean isPartDue) {
     ComparisonRun started =
-        new ComparisonRun(services, reader, writer, schedule, depots, resolution);
+        new ComparisonRun(services, reader, writer, schedule, depots, resolution, awaitsMerge);
     run = started;
     if (isClosed) {
       started.cancel();
