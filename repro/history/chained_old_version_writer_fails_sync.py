@@ -2,57 +2,16 @@
 """B9, COLLECT-2: a laptop on an old schema version keeps inserting a row and updating the previous one. Others'
 rounds complete."""
 
-import threading
+from functools import partial
 
-from support import DAY_S, Proxy, collect_row_clocks, create_clocks, run_sync, start_watch
-from fleet import Fleet, check_equal, run_scenario, wait_until
+from old_version_writer_fails_sync import update_row_continuously
+from fleet import run_scenario
 
-UPDATE_PERIOD_S = 0.5
-ROUND_TRIP_S = 0.3
-MAX_UPDATE_COUNT = 400
+EDIT_SQL = """
+BEGIN IMMEDIATE;
+UPDATE job SET reading = 1 WHERE id = {job_id};
+INSERT INTO job(id, reading) VALUES ({job_id} + 1, 0);
+COMMIT;
+"""
 
-
-def update_rows_continuously(fleet: Fleet, is_control: bool) -> None:
-    clocks = create_clocks(fleet)
-    fleet.start_headquarters(
-        "CREATE TABLE job(id INTEGER PRIMARY KEY, note TEXT, reading INTEGER); INSERT INTO job VALUES (1, '', 0);"
-    )
-    fleet.add_devices("writer", "reader")
-    if not is_control:
-        fleet.run_command("pin", "writer", 1)  # The trigger.
-    fleet.publish_migration("ALTER TABLE job ADD priority INTEGER;")
-    run_sync(fleet, "reader")
-    clocks.advance_time(14 * DAY_S)
-    collect_row_clocks(clocks, "reader")
-    fleet.addresses["proxy"] = Proxy(fleet.addresses["hq"], delay_s=ROUND_TRIP_S / 2).address
-    start_watch(clocks, "writer")
-    stop_event = threading.Event()
-
-    def update_row() -> None:
-        for job_id in range(1, MAX_UPDATE_COUNT):
-            if not stop_event.wait(UPDATE_PERIOD_S):
-                clocks.execute_sql(
-                    "writer",
-                    f"BEGIN IMMEDIATE; UPDATE job SET reading = 1 WHERE id = {job_id};"
-                    f"INSERT INTO job(id, reading) VALUES ({job_id + 1}, 0); COMMIT",
-                )
-
-    thread = threading.Thread(target=update_row)
-    thread.start()
-    try:
-        wait_until(
-            lambda: fleet.query_rows("hq", "SELECT reading > 0 FROM job WHERE id = 1") == [(1,)], "updates arrive"
-        )
-        result = run_sync(fleet, "reader", "proxy", expected_code=None)
-    finally:
-        stop_event.set()
-        thread.join()
-    readings = {site: fleet.query_rows(site, "SELECT reading FROM job WHERE id = 1")[0][0] for site in ("hq", "reader")}
-    check_equal(
-        (result["exit_code"], readings["reader"] > 0),
-        (0, True),
-        f"(exit_code, reader has an update) with {readings=}, pull_problem={result.get('pull_problem')}",
-    )
-
-
-run_scenario(update_rows_continuously)
+run_scenario(partial(update_row_continuously, edit_sql=EDIT_SQL))

@@ -1,43 +1,10 @@
 #!/usr/bin/env python3
 """B5: two of three depots boot two hours fast; their edit does not beat one that is made ten minutes later."""
 
-import time
+from functools import partial
 
-from support import HOUR_S, JOB_SCHEMA_SQL, MINUTE_S, NOTE_SQL, MachineClocks, run_sync, stop_server
-from fleet import Fleet, run_scenario, wait_until
-
-FAST_DEPOTS = ["d2", "d3"]
+from k11_two_fast_depots import boot_fast_depots
+from fleet import run_scenario
 
 
-def boot_fast_depots(fleet: Fleet, is_control: bool) -> None:
-    clocks = MachineClocks(fleet)
-    fleet.start_headquarters(JOB_SCHEMA_SQL)
-    for depot in FAST_DEPOTS:
-        fleet.add_depot(depot)
-    fleet.add_devices("a")
-    time.sleep(3)
-    for depot in list(fleet.servers):
-        stop_server(fleet, depot)
-        clocks.reboot_machine(depot)
-    for depot in FAST_DEPOTS[:1] if is_control else FAST_DEPOTS:  # The trigger: a second depot shares the error.
-        clocks.set_clock_error(depot, 2 * HOUR_S)
-    clocks.execute_sql("d2", "UPDATE job SET note = 'earlier, fast clock'")
-    for depot in FAST_DEPOTS:
-        fleet.start_server(depot)
-    time.sleep(10)
-    fleet.start_server("hq")
-    time.sleep(10)
-
-    for depot in FAST_DEPOTS:
-        clocks.set_clock_error(depot, 0)
-    time.sleep(3)
-    clocks.advance_time(10 * MINUTE_S)
-    clocks.execute_sql("a", "UPDATE job SET note = 'later' WHERE id = 1")
-    wait_until(
-        lambda: fleet.query_rows("hq", "SELECT note FROM job WHERE id = 2") != [("new",)], "hq has the edit of d2"
-    )
-    wait_until(lambda: run_sync(fleet, "a", expected_code=None)["exit_code"] == 0, "a syncs")
-    fleet.check_all_devices(NOTE_SQL, [("later",)])
-
-
-run_scenario(boot_fast_depots)
+run_scenario(partial(boot_fast_depots, correct_depots=()))

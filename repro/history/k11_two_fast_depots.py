@@ -9,10 +9,10 @@ from fleet import Fleet, run_scenario, wait_until
 FAST_DEPOTS = ["d2", "d3"]
 
 
-def boot_fast_depots(fleet: Fleet, is_control: bool) -> None:
+def boot_fast_depots(fleet: Fleet, is_control: bool, correct_depots: tuple[str, ...] = ("d1",)) -> None:
     clocks = MachineClocks(fleet)
     fleet.start_headquarters(JOB_SCHEMA_SQL)
-    for depot in "d1", *FAST_DEPOTS:
+    for depot in *correct_depots, *FAST_DEPOTS:
         fleet.add_depot(depot)
     fleet.add_devices("a")
     time.sleep(3)
@@ -25,7 +25,7 @@ def boot_fast_depots(fleet: Fleet, is_control: bool) -> None:
     for depot in FAST_DEPOTS:
         fleet.start_server(depot)
     time.sleep(10)
-    for depot in "hq", "d1":
+    for depot in "hq", *correct_depots:
         fleet.start_server(depot)
     time.sleep(10)
 
@@ -41,4 +41,5 @@ def boot_fast_depots(fleet: Fleet, is_control: bool) -> None:
     fleet.check_all_devices(NOTE_SQL, [("later",)])
 
 
-run_scenario(boot_fast_depots)
+if __name__ == "__main__":
+    run_scenario(boot_fast_depots)

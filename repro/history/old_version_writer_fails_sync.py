@@ -12,7 +12,9 @@ ROUND_TRIP_S = 0.3
 MAX_UPDATE_COUNT = 400
 
 
-def update_row_continuously(fleet: Fleet, is_control: bool) -> None:
+def update_row_continuously(
+    fleet: Fleet, is_control: bool, edit_sql: str = "UPDATE job SET reading = reading + 1 WHERE id = 1"
+) -> None:
     clocks = create_clocks(fleet)
     fleet.start_headquarters(
         "CREATE TABLE job(id INTEGER PRIMARY KEY, note TEXT, reading INTEGER); INSERT INTO job VALUES (1, '', 0);"
@@ -29,9 +31,9 @@ def update_row_continuously(fleet: Fleet, is_control: bool) -> None:
     stop_event = threading.Event()
 
     def update_row() -> None:
-        for _ in range(MAX_UPDATE_COUNT):
+        for job_id in range(1, MAX_UPDATE_COUNT + 1):
             if not stop_event.wait(UPDATE_PERIOD_S):
-                clocks.execute_sql("writer", "UPDATE job SET reading = reading + 1 WHERE id = 1")
+                clocks.execute_sql("writer", edit_sql.format(job_id=job_id))
 
     thread = threading.Thread(target=update_row)
     thread.start()
@@ -51,4 +53,5 @@ def update_row_continuously(fleet: Fleet, is_control: bool) -> None:
     )
 
 
-run_scenario(update_row_continuously)
+if __name__ == "__main__":
+    run_scenario(update_row_continuously)

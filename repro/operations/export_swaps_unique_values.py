@@ -14,7 +14,12 @@ from fleet import Fleet, HEADQUARTERS, check_equal, run_scenario
 from support import run_sql_file
 
 
-def replay_exported_edits(fleet: Fleet, is_control: bool) -> None:
+def replay_exported_edits(
+    fleet: Fleet,
+    is_control: bool,
+    assignment_sql: str = "slot = 'B'",
+    expected_row: tuple[object, ...] = (1, "B", None),
+) -> None:
     fleet.start_headquarters(
         "CREATE TABLE meter(id INTEGER PRIMARY KEY, slot TEXT UNIQUE, note TEXT);"
         "INSERT INTO meter VALUES (1, 'A', NULL);"
@@ -24,7 +29,7 @@ def replay_exported_edits(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("backup", HEADQUARTERS, fleet.root / "hq.backup")
     fleet.execute_sql("old", "UPDATE meter SET slot = NULL WHERE id = 1")
     fleet.execute_sql("old", "INSERT INTO meter VALUES (2, 'A', NULL)")
-    fleet.execute_sql("old", "UPDATE meter SET slot = 'B' WHERE id = 1")
+    fleet.execute_sql("old", f"UPDATE meter SET {assignment_sql} WHERE id = 1")
     if not is_control:
         fleet.sync_device("old")
     fleet.kill_server(HEADQUARTERS)
@@ -33,7 +38,8 @@ def replay_exported_edits(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("revoke", HEADQUARTERS, "old")
     fleet.run_command("export", "old", fleet.root / "unsent.sql", "--unreplicated")
     check_equal(run_sql_file(fleet, "new", fleet.root / "unsent.sql").stderr, "", "errors of the script")
-    fleet.check_all_devices("SELECT * FROM meter ORDER BY id", [(1, "B", None), (2, "A", None)])
+    fleet.check_all_devices("SELECT * FROM meter ORDER BY id", [expected_row, (2, "A", None)])
 
 
-run_scenario(replay_exported_edits)
+if __name__ == "__main__":
+    run_scenario(replay_exported_edits)

@@ -1,33 +1,10 @@
 #!/usr/bin/env python3
 """OPS-7: a corrupt data.db is replaced. A local table indexed by an application's collation must keep its rows."""
 
-import sys
-from pathlib import Path
+from functools import partial
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_equal, run_scenario
-from support import JOB_SQL, corrupt_table
+from salvage_drops_collated_table import replace_file_with_collation
+from fleet import run_scenario
 
 
-def replace_file_with_collation(fleet: Fleet, is_control: bool) -> None:
-    def compare_text(left: str, right: str) -> int:
-        return (left > right) - (left < right)
-
-    fleet.start_headquarters(JOB_SQL)
-    fleet.add_devices("a")
-    with fleet.open_database("a") as connection:
-        connection.create_collation("LOCALIZED", compare_text)
-        connection.execute(
-            f"CREATE TABLE local_draft(body TEXT UNIQUE COLLATE {'NOCASE' if is_control else 'LOCALIZED'})"
-        )
-        connection.execute("INSERT INTO local_draft VALUES ('report')")
-    corrupt_table(fleet, "a", "job")
-    fleet.sync_all()
-    fleet.check_all_devices("SELECT name FROM sqlite_schema WHERE name = 'local_draft'", [("local_draft",)])
-    with fleet.open_database("a") as connection:
-        connection.create_collation("LOCALIZED", compare_text)
-        rows = connection.execute("SELECT body, (SELECT count(*) FROM job) FROM local_draft").fetchall()
-    check_equal(rows, [("report", 2)], "a: local_draft and the number of jobs")
-
-
-run_scenario(replace_file_with_collation)
+run_scenario(partial(replace_file_with_collation, column_sql="body TEXT UNIQUE"))

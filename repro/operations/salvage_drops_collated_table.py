@@ -9,7 +9,7 @@ from fleet import Fleet, check_equal, run_scenario
 from support import JOB_SQL, corrupt_table
 
 
-def replace_file_with_collation(fleet: Fleet, is_control: bool) -> None:
+def replace_file_with_collation(fleet: Fleet, is_control: bool, column_sql: str = "body TEXT") -> None:
     def compare_text(left: str, right: str) -> int:
         return (left > right) - (left < right)
 
@@ -17,7 +17,7 @@ def replace_file_with_collation(fleet: Fleet, is_control: bool) -> None:
     fleet.add_devices("a")
     with fleet.open_database("a") as connection:
         connection.create_collation("LOCALIZED", compare_text)
-        connection.execute(f"CREATE TABLE local_draft(body TEXT COLLATE {'NOCASE' if is_control else 'LOCALIZED'})")
+        connection.execute(f"CREATE TABLE local_draft({column_sql} COLLATE {'NOCASE' if is_control else 'LOCALIZED'})")
         connection.execute("INSERT INTO local_draft VALUES ('report')")
     corrupt_table(fleet, "a", "job")
     fleet.sync_all()
@@ -28,4 +28,5 @@ def replace_file_with_collation(fleet: Fleet, is_control: bool) -> None:
     check_equal(rows, [("report", 2)], "a: local_draft and the number of jobs")
 
 
-run_scenario(replace_file_with_collation)
+if __name__ == "__main__":
+    run_scenario(replace_file_with_collation)

@@ -28,13 +28,17 @@ ALTER TABLE new_job RENAME TO job;
 CONVERSION_SQL = "UPDATE local_total SET amount = amount * 100;"
 
 
-def convert_prices(fleet: Fleet, is_control: bool) -> None:
-    fleet.start_headquarters(SCHEMA)
+def convert_prices(fleet: Fleet, is_control: bool, changes_key: bool = False) -> None:
+    schema_sql, migration_sql = SCHEMA, REBUILD_SQL + CONVERSION_SQL
+    if changes_key:
+        schema_sql = SCHEMA.replace("INTEGER", "VARCHAR(9)")
+        migration_sql = CONVERSION_SQL + REBUILD_SQL.replace("INTEGER", "TEXT").replace("INT);", "INT) STRICT;")
+    fleet.start_headquarters(schema_sql)
     fleet.add_devices("a")
     fleet.publish_migration(TOTAL_SQL)
     fleet.sync_all()
     try:
-        fleet.publish_migration(("DROP TRIGGER local_update;" if is_control else "") + REBUILD_SQL + CONVERSION_SQL)
+        fleet.publish_migration(("DROP TRIGGER local_update;" if is_control else "") + migration_sql)
     except SetupError as error:
         if is_control or "is refused" not in str(error) and "Fix:" not in str(error):
             raise
@@ -44,4 +48,5 @@ def convert_prices(fleet: Fleet, is_control: bool) -> None:
         fleet.check_all_devices("SELECT amount, (SELECT sum(price) FROM job) FROM local_total", [(300, 300)])
 
 
-run_scenario(convert_prices)
+if __name__ == "__main__":
+    run_scenario(convert_prices)

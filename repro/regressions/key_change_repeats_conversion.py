@@ -5,43 +5,10 @@ Trigger: a file converts a local total to cents, and then converts the prices in
 An UPDATE trigger maintains the total; SQLite does not fire it. The control drops it explicitly.
 """
 
-import sys
-from pathlib import Path
+from functools import partial
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, SetupError, run_scenario
-
-SCHEMA = "CREATE TABLE job(id VARCHAR(9) PRIMARY KEY, price INT); INSERT INTO job VALUES (1, 1), (2, 2)"
-TOTAL_SQL = """
-CREATE TABLE local_total(amount);
-INSERT INTO local_total SELECT coalesce(sum(price), 0) FROM job;
-CREATE TRIGGER local_update AFTER UPDATE ON job BEGIN
-  UPDATE local_total SET amount = amount + new.price - old.price;
-END;
-"""
-REBUILD_SQL = """
-CREATE TABLE new_job(id TEXT PRIMARY KEY, price INT) STRICT;
-INSERT INTO new_job SELECT id, price * 100 FROM job;
-DROP TABLE job;
-ALTER TABLE new_job RENAME TO job;
-"""
-CONVERSION_SQL = "UPDATE local_total SET amount = amount * 100;"
+from kept_trigger_repeats_conversion import convert_prices
+from fleet import run_scenario
 
 
-def convert_prices(fleet: Fleet, is_control: bool) -> None:
-    fleet.start_headquarters(SCHEMA)
-    fleet.add_devices("a")
-    fleet.publish_migration(TOTAL_SQL)
-    fleet.sync_all()
-    try:
-        fleet.publish_migration(("DROP TRIGGER local_update;" if is_control else "") + CONVERSION_SQL + REBUILD_SQL)
-    except SetupError as error:
-        if is_control or "is refused" not in str(error) and "Fix:" not in str(error):
-            raise
-        return
-    fleet.sync_all()
-    if "local_update" not in str(fleet.get_status("a")):
-        fleet.check_all_devices("SELECT amount, (SELECT sum(price) FROM job) FROM local_total", [(300, 300)])
-
-
-run_scenario(convert_prices)
+run_scenario(partial(convert_prices, changes_key=True))

@@ -8,25 +8,11 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
-
-SCHEMA = """
-CREATE TABLE part(id INTEGER PRIMARY KEY, name TEXT NOT NULL);
-INSERT INTO part VALUES (1, 'pipe');
-CREATE TABLE feature(name TEXT PRIMARY KEY);
-"""
-TRIGGER_SQL = """
-CREATE TRIGGER local_{0}_insert AFTER INSERT ON {0} BEGIN INSERT INTO local_search VALUES (new.id, new.name); END;
-"""
-INDEX_SQL = """
-CREATE VIRTUAL TABLE {0} USING fts5(part_id UNINDEXED, name);
-INSERT INTO {0} SELECT id, name FROM part;
-"""
+from regressions.suspended_trigger_duplicates_refill import TRIGGER_SQL, start_indexed_fleet
 
 
 def rename_trigger_between_statements(fleet: Fleet, is_control: bool) -> None:
-    fleet.start_headquarters(SCHEMA)
-    fleet.add_devices("a")
-    fleet.publish_migration(INDEX_SQL.format("local_search") + TRIGGER_SQL.format("part"))
+    start_indexed_fleet(fleet)
     first_sql = """
         INSERT INTO part VALUES (2, 'valve');
         DROP TRIGGER local_part_insert;

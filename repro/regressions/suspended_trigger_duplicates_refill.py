@@ -23,10 +23,14 @@ INSERT INTO {0} SELECT id, name FROM part;
 """
 
 
-def refill_suspended_index(fleet: Fleet, is_control: bool) -> None:
+def start_indexed_fleet(fleet: Fleet) -> None:
     fleet.start_headquarters(SCHEMA)
     fleet.add_devices("a")
     fleet.publish_migration(INDEX_SQL.format("local_search") + TRIGGER_SQL.format("part"))
+
+
+def refill_suspended_index(fleet: Fleet, is_control: bool) -> None:
+    start_indexed_fleet(fleet)
     first_sql = "INSERT INTO part VALUES (2, 'valve');"
     last_sql = """
         DROP TRIGGER local_part_insert;
@@ -44,4 +48,5 @@ def refill_suspended_index(fleet: Fleet, is_control: bool) -> None:
         check_equal(rows, [(1,), (2,), (3,)], f"{site}: indexed parts")
 
 
-run_scenario(refill_suspended_index)
+if __name__ == "__main__":
+    run_scenario(refill_suspended_index)

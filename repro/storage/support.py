@@ -10,22 +10,10 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import HEADQUARTERS, Fleet, PromiseViolation, SetupError
+from usage.support import FULL_TEXT_MIGRATION
 
 PHOTO_TABLE_SQL = "CREATE TABLE photo(id INTEGER PRIMARY KEY, content BLOB);"
-SEARCH_SQL = """
-CREATE VIRTUAL TABLE local_search USING fts5(notes, content='job', content_rowid='id');
-CREATE TRIGGER local_search_insert AFTER INSERT ON job BEGIN
-  INSERT INTO local_search(rowid, notes) VALUES (new.id, new.notes);
-END;
-CREATE TRIGGER local_search_delete AFTER DELETE ON job BEGIN
-  INSERT INTO local_search(local_search, rowid, notes) VALUES ('delete', old.id, old.notes);
-END;
-CREATE TRIGGER local_search_update AFTER UPDATE ON job BEGIN
-  INSERT INTO local_search(local_search, rowid, notes) VALUES ('delete', old.id, old.notes);
-  INSERT INTO local_search(rowid, notes) VALUES (new.id, new.notes);
-END;
-INSERT INTO local_search(local_search) VALUES ('rebuild');
-"""
+SEARCH_SQL = FULL_TEXT_MIGRATION
 
 
 def format_series(row_count: int) -> str:
