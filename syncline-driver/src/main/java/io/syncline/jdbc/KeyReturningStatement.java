@@ -41,6 +41,8 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
   public ResultSet executeQuery() throws SQLException {
     keyRows.clear();
     ResultSet rows = callWithCurrentKey(super::executeQuery);
+    keyRows.addAll(
+        ((SynclineConnection) conn).getOpenQueries().readLastColumns(this, keyColumnNames.size()));
     hideKeyColumns();
     return rows;
   }

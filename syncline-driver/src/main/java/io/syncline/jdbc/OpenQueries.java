@@ -79,6 +79,13 @@ final class OpenQueries {
     }
   }
 
+  /** Returns the last {@code columnCount} values of each row that {@link #finishWrite} buffered. */
+  synchronized List<Object[]> readLastColumns(CoreStatement statement, int columnCount)
+      throws SQLException {
+    DetachedQuery detached = detachedQueries.get(statement);
+    return detached == null ? List.of() : detached.rows.readLastColumns(columnCount);
+  }
+
   /** Returns whether an unfinished query holds a read snapshot. */
   synchronized boolean hasSnapshot() throws SQLException {
     for (var iterator = attachedQueries.entrySet().iterator(); iterator.hasNext(); ) {

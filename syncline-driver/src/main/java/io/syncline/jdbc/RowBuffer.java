@@ -6,6 +6,7 @@ import io.syncline.core.util.Text;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -89,19 +90,29 @@ final class RowBuffer implements AutoCloseable {
 
   /** A query of copied rows that has stopped on the first one. */
   static final class Rows extends JDBC4PreparedStatement {
-    private final String deleteSql;
+    /** The FROM and WHERE clauses that select the rows. */
+    private final String sourceClauses;
 
-    private Rows(SQLiteConnection storage, String selectSql, String deleteSql) throws SQLException {
+    private Rows(SQLiteConnection storage, String selectSql, String sourceClauses)
+        throws SQLException {
       super(storage, selectSql);
-      this.deleteSql = deleteSql;
+      this.sourceClauses = sourceClauses;
       execute();
+    }
+
+    /** Returns the last {@code valueCount} values of each row, without advancing this query. */
+    List<Object[]> readLastColumns(int valueCount) throws SQLException {
+      String columns = joinColumns(valueCount, index -> "c" + (columnCount - valueCount + index));
+      try (PreparedStatement query = conn.prepareStatement("SELECT " + columns + sourceClauses)) {
+        return GeneratedKeys.readRows(query.executeQuery());
+      }
     }
 
     /** Closes the query and frees the space of its rows. */
     void deleteRows() throws SQLException {
       if (!conn.isClosed()) {
         close();
-        getDatabase()._exec(deleteSql);
+        getDatabase()._exec("DELETE" + sourceClauses);
       }
     }
   }
@@ -160,7 +171,7 @@ final class RowBuffer implements AutoCloseable {
       return new Rows(
           storage,
           "SELECT " + aliases + " FROM header" + tableNumber + " UNION ALL SELECT *" + clauses,
-          "DELETE" + clauses);
+          clauses);
     }
 
     private void appendRow(DB database, long pointer) throws SQLException {

@@ -85,8 +85,11 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   /** Returns all rows, with every integer as a Long. Requires {@link #callInTransaction}. */
   List<Object[]> queryRows() throws SQLException {
     rs.maxRows = 0;
-    try (ResultSet rows = super.executeQuery()) {
+    ResultSet rows = super.executeQuery();
+    try {
       return GeneratedKeys.readRows(rows);
+    } finally {
+      SynclineResultSet.closeInternalRows(this, rs);
     }
   }
 

@@ -55,6 +55,15 @@ final class SynclineResultSet extends JDBC4ResultSet {
     }
   }
 
+  /** Closes {@code rows}, which the application never got, without triggering closeOnCompletion. */
+  static void closeInternalRows(CoreStatement statement, CoreResultSet rows) throws SQLException {
+    rows.open = false; // sqlite-jdbc then neither resets nor closes the statement.
+    if (!statement.pointer.isClosed()) {
+      statement.pointer.safeRunInt(DB::reset);
+    }
+    rows.close();
+  }
+
   void setLocks(@Nullable ConnectionLocks locks) {
     this.locks = locks;
   }

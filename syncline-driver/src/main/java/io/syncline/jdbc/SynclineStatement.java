@@ -251,12 +251,14 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
     long maxRows = rs.maxRows;
     rs.maxRows = 0;
     long rowCount = 0;
-    try (ResultSet rows = super.getResultSet()) {
+    try {
+      ResultSet rows = super.getResultSet();
       while (rows.next()) {
         rowCount++;
       }
     } finally {
       rs.maxRows = maxRows;
+      SynclineResultSet.closeInternalRows(this, rs);
     }
     return statement.access() == Access.WRITE ? rowCount : 0;
   }

@@ -353,6 +353,51 @@ class StatementTest extends FleetTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void returnsKeysOfReturningQuery(boolean isAutoCommit) throws SQLException {
+    fleet.publishMigration(
+        "CREATE TABLE tool(code TEXT, size INT, price, PRIMARY KEY(code, size))");
+    connection.setAutoCommit(isAutoCommit);
+    try (PreparedStatement insert =
+        connection.prepareStatement(
+            "INSERT OR IGNORE INTO tool VALUES ('b', ?1, 7), ('a', ?1, 8) RETURNING price",
+            RETURN_GENERATED_KEYS)) {
+      for (long size = 1; size <= 2; size++) {
+        insert.setLong(1, size);
+        insert.setLargeMaxRows(size);
+        ResultSet rows = insert.executeQuery();
+        assertThat(GeneratedKeys.readRows(insert.getGeneratedKeys()))
+            .containsExactly(new Object[] {"b", size}, new Object[] {"a", size});
+        assertThat(readColumn(rows)).hasToString(size == 1 ? "[7]" : "[7, 8]");
+      }
+      assertThat(readColumn(insert.executeQuery())).isEmpty();
+      assertThat(readColumn(insert.getGeneratedKeys())).isEmpty();
+    }
+  }
+
+  @Test
+  void closesOnCompletionOnlyWithApplicationResultSet() throws SQLException {
+    fleet.publishMigration("CREATE TABLE tool(code TEXT PRIMARY KEY)");
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO tool VALUES (?)")) {
+      insert.closeOnCompletion();
+      for (String code : List.of("a", "b")) {
+        insert.setString(1, code);
+        insert.addBatch();
+      }
+      assertThat(insert.executeBatch()).containsExactly(1, 1);
+      assertThatThrownBy(insert::executeUpdate).hasMessageContaining("UNIQUE");
+      insert.setString(1, "c");
+      assertThat(insert.executeUpdate()).isOne();
+      assertThat(readColumn(insert.getGeneratedKeys())).containsExactly("c");
+    }
+    statement.closeOnCompletion();
+    assertThat(statement.executeUpdate("DELETE FROM tool RETURNING code")).isEqualTo(3);
+    assertThat(statement.isClosed()).isFalse();
+    statement.executeQuery("SELECT 1").close();
+    assertThat(statement.isClosed()).isTrue();
+  }
+
   @Test
   void returnsKeyOfInsertWithReturningClause() throws SQLException {
     try (PreparedStatement insert =

@@ -30,8 +30,6 @@ import picocli.CommandLine.Parameters;
       "  syncline sql laptop < edits.sql"
     })
 final class SqlCommand extends SiteCommand {
-  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
-
   @Parameters(index = "1", arity = "0..1", paramLabel = "SQL", description = "The statements.")
   @Nullable String sql;
 
@@ -46,7 +44,7 @@ final class SqlCommand extends SiteCommand {
     checkUsage(sql == null || !sql.matches("-.*"), "Unknown option: '" + sql + "'");
     checkUsage(!(isJson && isCsv), "pass either --json or --csv");
     checkUsage(
-        sql == null || sql.indexOf(REPLACEMENT_CHARACTER) < 0,
+        sql == null || !TextInput.hasReplacementCharacter(sql),
         "SQL has characters that the locale cannot decode; pass it as UTF-8 on standard input");
   }
 

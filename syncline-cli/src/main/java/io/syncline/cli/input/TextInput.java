@@ -15,7 +15,14 @@ import org.apache.commons.io.input.BOMInputStream;
 
 /** Decodes text that users supply: in the encoding of its byte order mark, or else UTF-8. */
 public final class TextInput {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
   private TextInput() {}
+
+  /** Returns whether {@code text} has U+FFFD, which a lenient decoder yields for invalid bytes. */
+  public static boolean hasReplacementCharacter(String text) {
+    return text.indexOf(REPLACEMENT_CHARACTER) >= 0;
+  }
 
   /** Reads all of {@code input}, which error messages call {@code sourceName}. */
   public static String readText(InputStream input, String sourceName) throws IOException {

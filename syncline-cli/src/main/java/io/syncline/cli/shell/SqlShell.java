@@ -1,5 +1,6 @@
 package io.syncline.cli.shell;
 
+import io.syncline.cli.input.TextInput;
 import io.syncline.cli.output.RowFormat;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.core.SynclineException;
@@ -86,6 +87,10 @@ public final class SqlShell {
           return false;
         }
         input = lines.length > 1 ? lines[1] : "";
+      }
+      if (TextInput.hasReplacementCharacter(input)) {
+        throw new SynclineException(
+            "the SQL was not run, because it has undecodable characters; set the terminal to UTF-8, or write U+FFFD as char(65533)");
       }
       if (!SqlScript.isComplete(input)) {
         throw new SynclineException(

@@ -149,15 +149,7 @@ class SqlExecutorTest {
     executor.executeScript("CREATE TABLE work_order(title); INSERT INTO work_order VALUES ('a')");
     String keys = "SELEKT;\n.mode csv\nSELECT tit\t\nFROM work_\t WHERE 1 != 2;\n.tables\n.quit\n";
     Path historyFile = directory.resolve("history");
-    try (Terminal terminal =
-        new DumbTerminal(
-            "test",
-            "ansi",
-            new ByteArrayInputStream(keys.getBytes(StandardCharsets.UTF_8)),
-            OutputStream.nullOutputStream(),
-            StandardCharsets.UTF_8)) {
-      new SqlShell(terminal, executor, new PrintWriter(output), historyFile).runUntilExit("> ");
-    }
+    runShell(executor, keys.getBytes(StandardCharsets.UTF_8), historyFile);
     assertThat(output.toString()).contains("syntax error");
     assertThat(output.toString().lines()).endsWith("title", "a", "work_order");
     assertThat(historyFile).content().contains("FROM work_order");
@@ -174,6 +166,29 @@ class SqlExecutorTest {
                 new SqlExecutor(connection, FACTORY, closedOutput, RowFormat.CSV)
                     .executeAtomically(query))
         .hasMessageContaining("standard output is closed");
+  }
+
+  @Test
+  void shellRefusesUndecodableInput(@TempDir Path directory) throws IOException {
+    String keys = "SELECT 'Müller' AS surname;\nSELECT 1 AS n;\n.quit\n";
+    runShell(
+        createExecutor(RowFormat.CSV),
+        keys.getBytes(StandardCharsets.ISO_8859_1),
+        directory.resolve("history"));
+    assertThat(output.toString()).contains("UTF-8").doesNotContain("surname");
+    assertThat(output.toString().lines()).endsWith("n", "1");
+  }
+
+  private void runShell(SqlExecutor executor, byte[] input, Path historyFile) throws IOException {
+    try (Terminal terminal =
+        new DumbTerminal(
+            "test",
+            "ansi",
+            new ByteArrayInputStream(input),
+            OutputStream.nullOutputStream(),
+            StandardCharsets.UTF_8)) {
+      new SqlShell(terminal, executor, new PrintWriter(output), historyFile).runUntilExit("> ");
+    }
   }
 
   private SqlExecutor createExecutor(RowFormat format) {

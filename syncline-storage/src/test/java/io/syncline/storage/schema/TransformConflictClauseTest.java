@@ -35,4 +35,29 @@ class TransformConflictClauseTest {
       fleet.assertEqualsPlainSqlite();
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INT %s 1); INSERT INTO new_line SELECT * FROM line",
+        "TEXT %s 'none'); INSERT INTO new_line SELECT l.id, l.quantity AS q FROM line l",
+        "REAL %s (1 + 2)); REPLACE INTO new_line SELECT * FROM line",
+        "INT %s -1); INSERT OR REPLACE INTO new_line SELECT id, NULL FROM line",
+        "INT %s 1); CREATE TEMP TABLE saved AS SELECT * FROM line; INSERT INTO new_line SELECT * FROM saved"
+      })
+  void rebuildAddsReplaceClause(String template, @TempDir Path directory) {
+    try (MigrationFleet fleet = new MigrationFleet(directory)) {
+      fleet.migrate(
+          "CREATE TABLE line(id INTEGER PRIMARY KEY, quantity INT); INSERT INTO line VALUES (1, NULL), (2, 5)");
+      fleet.editRows(fleet.laptop, "INSERT INTO line VALUES (3, NULL), (4, 6)");
+      fleet.editRows(fleet.laptop, "UPDATE line SET quantity = NULL WHERE id = 2");
+
+      fleet.migrate(
+          "CREATE TABLE new_line(id INTEGER PRIMARY KEY, quantity "
+              + template.replace("%s", "NOT NULL ON CONFLICT REPLACE DEFAULT")
+              + "; DROP TABLE line; ALTER TABLE new_line RENAME TO line");
+
+      fleet.assertEqualsPlainSqlite();
+    }
+  }
 }

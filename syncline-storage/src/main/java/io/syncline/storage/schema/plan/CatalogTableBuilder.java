@@ -208,7 +208,7 @@ final class CatalogTableBuilder {
   }
 
   /** Returns whether a late row can have NULL without any expression failing. */
-  private static boolean canCopyNull(ValueLineage value) {
+  static boolean canCopyNull(ValueLineage value) {
     ValueLineage copied = value.skipConversions();
     Column stored = copied.getStoredColumn();
     return stored == null ? isSameName(copied.getExpression().sql(), "NULL") : !stored.isNotNull();

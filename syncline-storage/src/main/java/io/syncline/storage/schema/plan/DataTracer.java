@@ -57,7 +57,7 @@ final class DataTracer {
                     .map(update -> traceUpdate(update, statement.getTokens().get(1).matches("OR")))
                     .orElse(false)
                 || CopyStatement.parse(statement)
-                    .map(copy -> traceCopy(copy, entry.line()))
+                    .map(copy -> traceCopy(copy, entry.line(), hasOverridingClause(statement)))
                     .orElse(false));
     if (!isTransform) {
       footprint.addStatement(statement);
@@ -200,7 +200,22 @@ final class DataTracer {
         .orElse(value);
   }
 
-  private boolean traceCopy(CopyStatement copy, int line) {
+  /** Returns whether the OR clause of {@code insert} overrides a declared ON CONFLICT REPLACE. */
+  private static boolean hasOverridingClause(SqlStatement insert) {
+    return insert.getTokens().get(1).matches("OR") && !insert.getTokens().get(2).matches("REPLACE");
+  }
+
+  /** Returns whether {@code value} is NULL, or copies a nullable column into {@code column}. */
+  private static boolean isNullableCopy(
+      RowExpressions expressions, List<Token> value, ColumnInfo column) {
+    return expressions
+        .translate(value)
+        .map(expression -> ValueLineage.ofExpression(expression, column.getAffinity()))
+        .filter(CatalogTableBuilder::canCopyNull)
+        .isPresent();
+  }
+
+  private boolean traceCopy(CopyStatement copy, int line, boolean hasOverridingClause) {
     TableLineage target = draft.findLineage(copy.targetName());
     TableLineage source = draft.findLineage(copy.sourceName());
     Table origin = source == null ? null : source.getOrigin();
@@ -222,9 +237,15 @@ final class DataTracer {
     for (int index = 0; index < names.size(); index++) {
       ColumnInfo column = target.getInfo().findColumn(names.get(index)).orElse(null);
       if (column != null) {
+        List<Token> value = results.get(index);
+        if (target.hasNullAction(column.name(), "replace")
+            && !hasOverridingClause
+            && !column.isKey()
+            && isNullableCopy(expressions, value, column)) {
+          value = replaceCopiedNull(target, column.name(), value);
+        }
         target.setState(
-            column.name(),
-            traceValue(source, expressions, results.get(index), column, /* isUpdate= */ false));
+            column.name(), traceValue(source, expressions, value, column, /* isUpdate= */ false));
       }
     }
     target.setOrigin(origin, line);
