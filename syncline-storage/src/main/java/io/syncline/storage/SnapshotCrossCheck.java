@@ -20,10 +20,12 @@ import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.row.ValueSpool;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,12 +42,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotCrossCheck {
   private static final int ROWS_PER_TRANSACTION = 32;
+  private static final long TARGET_TRANSACTION_BYTES = 8 << 20;
   private static final int MAX_ROW_COUNT = 10_000;
+
+  /** A reference to a spilled value takes about this much heap. */
+  private static final int MIN_SPILLED_VALUE_BYTES = 256;
 
   private final Replica replica;
   private final Database database;
   private final Catalog catalog;
   private final Clock clock;
+  private final ValueSpool spool;
   private boolean isRebuild;
 
   /** False if a collected timestamp can be that of an edit which only one side has. */
@@ -70,6 +77,9 @@ final class SnapshotCrossCheck {
     this.clock = clock;
     database = replica.getDatabase();
     catalog = replica.getSchema().getCatalog();
+    spool =
+        new ValueSpool(
+            database.getFile().toAbsolutePath().resolveSibling(""), MIN_SPILLED_VALUE_BYTES);
   }
 
   /** Runs {@code join}, and keeps this site's disputed values until a comparison decides. */
@@ -77,8 +87,7 @@ final class SnapshotCrossCheck {
     findDisputes(snapshotFile);
     forEachRowGroup(rows -> database.runInTransaction(() -> rows.forEach(this::holdValues)));
     MergeResult result = join.get();
-    forEachRowGroup(
-        rows -> replica.applyRepairs(rows.stream().map(this::createRestoration).toList()));
+    forEachRowGroup(this::restoreRows);
     return result;
   }
 
@@ -160,7 +169,7 @@ final class SnapshotCrossCheck {
               && states.containsRow(table, row.key())
               && !snapshotStates.containsRow(snapshotTable, row.key())
               && (other.isVisible() || other.deleteTime() == null)) {
-            missingRows.put(row, state);
+            missingRows.put(row, spool.addValues(state));
             disputesByRow.put(row, List.of());
           } else if (state.isVisible() && other.isVisible()) {
             compareCells(row, state, other, states.findUnsealedEdits(row), history);
@@ -244,8 +253,8 @@ final class SnapshotCrossCheck {
     if (!canLoseTie && !isBound(time) && !isBound(other.timestamp())) {
       disputes.add(
           new Dispute(
-              cell.requireValue(),
-              new Cell(cell.columnId(), time, other.value()),
+              spool.addValue(cell.requireValue()),
+              new Cell(cell.columnId(), time, spool.addValue(other.requireValue())),
               !isTransformed
                   && cell.timestamp().equals(other.timestamp())
                   && (!isRebuild
@@ -268,6 +277,21 @@ final class SnapshotCrossCheck {
     for (Dispute dispute : Objects.requireNonNull(disputesByRow.get(row))) {
       new HeldValues(database)
           .holdValue(row, dispute.value, dispute.replacement, HeldValues.SNAPSHOT_NAME);
+    }
+  }
+
+  private void restoreRows(List<RowReference> rows) {
+    for (Iterator<RowReference> iterator = rows.iterator(); iterator.hasNext(); ) {
+      List<RowRepair> repairs = new ArrayList<>();
+      long byteCount = 0;
+      while (iterator.hasNext() && byteCount < TARGET_TRANSACTION_BYTES) {
+        RowRepair repair = createRestoration(iterator.next());
+        repairs.add(repair);
+        byteCount +=
+            repair.compared().countValueBytes()
+                + Objects.requireNonNull(repair.other()).countValueBytes();
+      }
+      replica.applyRepairs(repairs);
     }
   }
 

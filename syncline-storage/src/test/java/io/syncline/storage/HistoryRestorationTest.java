@@ -12,6 +12,7 @@ import io.syncline.storage.row.Horizon;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,35 @@ class HistoryRestorationTest {
 
     assertThat(restoreAndReplay(source)).isEqualTo(Outcome.COMPLETE);
     assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'unsealed'", "'late'", "'new'");
+  }
+
+  @Test
+  void readsLongKeysOfLateBatchIncrementally() {
+    deliverBatch(secondLateBatch, depot, laptop);
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+    fixture.publishMigration("CREATE TABLE page(url TEXT PRIMARY KEY, state TEXT) WITHOUT ROWID");
+    List.of(depot, laptop, author).forEach(fixture::applyMigrations);
+    String insertSql =
+        "WITH RECURSIVE number(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM number LIMIT 1000)"
+            + " INSERT INTO page SELECT id || '-' || hex(zeroblob(20000)), ";
+    Batch lateBatch = fixture.commitBatch(author, insertSql + "'late' FROM number");
+    deliverBatch(
+        fixture.commitBatch(depot, insertSql + "'done' FROM number WHERE id % 100 = 0"),
+        depot,
+        laptop);
+    collectLaptopClocks();
+    deliverBatch(lateBatch, laptop);
+
+    restoration.acceptReply(answerNextQuery(depot));
+    restoration.acceptReply(answerNextQuery(depot));
+
+    assertThat(restoration)
+        .extracting("remainingRows")
+        .extracting(rows -> ((Map<?, ?>) rows).size(), InstanceOfAssertFactories.INTEGER)
+        .isBetween(1, 900);
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+    assertThat(queryRows(laptop, "SELECT count(*) FROM page GROUP BY state ORDER BY state"))
+        .containsExactly("10", "990");
   }
 
   @Test
@@ -210,11 +240,7 @@ UPDATE contact SET fax = 'b' WHERE id = 1; DELETE FROM contact WHERE id IN (2, 3
 INSERT INTO contact VALUES (2, 'again', 'c')"""),
         depot,
         laptop);
-    fixture.advanceClock(1_000);
-    new Collector(laptop.getDatabase(), laptop.getSchema(), laptop.getOutbox(), fixture)
-        .advanceIfDue(fixture.getEpochMillis(), 0, true);
-    while (laptop.compactRowClocks()) {}
-    assertThat(queryRows(laptop, "SELECT * FROM _syncline_clock_run")).isEmpty();
+    collectLaptopClocks();
     laptop.getSchema().setPin(2);
     fixture.publishMigration("ALTER TABLE contact DROP fax");
     List.of(depot, laptop).forEach(fixture::applyMigrations);
@@ -236,16 +262,23 @@ INSERT INTO contact VALUES (2, 'again', 'c')"""),
     return batch;
   }
 
+  private void collectLaptopClocks() {
+    fixture.advanceClock(1_000);
+    new Collector(laptop.getDatabase(), laptop.getSchema(), laptop.getOutbox(), fixture)
+        .advanceIfDue(fixture.getEpochMillis(), 0, true);
+    while (laptop.compactRowClocks()) {}
+    assertThat(queryRows(laptop, "SELECT * FROM _syncline_clock_run")).isEmpty();
+  }
+
+  private byte[] answerNextQuery(Replica source) {
+    return HistoryQuery.answerQuery(
+        restoration.createQuery(), source.getDatabase(), source.getSchema(), source.getOutbox());
+  }
+
   private Outcome restoreAndReplay(Replica source) {
     Outcome outcome;
     do {
-      outcome =
-          restoration.acceptReply(
-              HistoryQuery.answerQuery(
-                  restoration.createQuery(),
-                  source.getDatabase(),
-                  source.getSchema(),
-                  source.getOutbox()));
+      outcome = restoration.acceptReply(answerNextQuery(source));
       laptop.compactRowClocks();
       laptop.replayBatches();
     } while (outcome == Outcome.INCOMPLETE);

@@ -53,6 +53,9 @@ public final class HistoryRestoration {
   /** Bounds the memory for the writes to the rows of one query. */
   private static final int MAX_WRITE_COUNT = 100_000;
 
+  /** No further chunk is read while the keys of {@link #remainingRows} have this size. */
+  private static final long MAX_KEY_BYTES = 32 << 20;
+
   private final Database database;
   private final ReplicaSchema schema;
   private final Outbox outbox;
@@ -412,8 +415,12 @@ public final class HistoryRestoration {
   private void appendRows(Catalog catalog, ByteWriter writer) {
     unreadChunks.removeIf(chunk -> !held.contains(chunk.batch.hash()));
     long[] writeCount = {remainingRows.values().stream().mapToLong(List::size).sum()};
+    long[] keyByteCount = {
+      remainingRows.keySet().stream().mapToLong(row -> row.key().getBytes().length).sum()
+    };
     while (remainingRows.size() < HistoryQuery.MAX_ROW_COUNT
         && writeCount[0] < MAX_WRITE_COUNT
+        && keyByteCount[0] < MAX_KEY_BYTES
         && hasUnreadChunk()) {
       UnreadChunk chunk = unreadChunks.remove();
       for (Section section : chunk.loader.get().decodeSections()) {
@@ -428,7 +435,11 @@ public final class HistoryRestoration {
           section.forEachRow(
               row -> {
                 if (isSharedRow(sourceTable, row.key(), catalog)) {
+                  int previousRowCount = remainingRows.size();
                   addRow(chunk.batch, table, row);
+                  if (remainingRows.size() > previousRowCount) {
+                    keyByteCount[0] += row.key().getBytes().length;
+                  }
                   writeCount[0]++;
                 }
               });

@@ -38,6 +38,12 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
   /** Beyond this, a seal forgets its earlier chunks, and edits of their rows count as folded. */
   private static final long MAX_REMEMBERED_ROW_COUNT = 500_000;
 
+  /**
+   * Like {@link #MAX_REMEMBERED_ROW_COUNT}, for the size of their clocks and keys. It is
+   * independent of the heap size, so that every process encodes the same batches.
+   */
+  private static final long MAX_REMEMBERED_BYTES = 64 << 20;
+
   private final Database database;
   private final SeenRows seenRows;
   private final long horizonClock;
@@ -92,7 +98,8 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
 
   @Override
   public void annotateRows(Table table, List<RowState> rows) {
-    if (rememberedRowCount > MAX_REMEMBERED_ROW_COUNT) {
+    if (rememberedRowCount > MAX_REMEMBERED_ROW_COUNT
+        || clocks.getRetainedByteCount() > MAX_REMEMBERED_BYTES) {
       clocks = new RowClocks(database);
       rememberedRowCount = 0;
     }

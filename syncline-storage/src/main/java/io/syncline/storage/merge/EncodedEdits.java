@@ -43,6 +43,9 @@ final class EncodedEdits implements AutoCloseable {
 
   private static final long TARGET_TRANSACTION_BYTES = 8 << 20;
 
+  /** Bounds the keys of the edits that are read but not yet added to a batch. */
+  private static final long MAX_BUFFERED_KEY_BYTES = 4 << 20;
+
   /** The stores of one connection that encoding reads. */
   record Source(Database database, Outbox outbox, ReplicaSchema schema, int siteId) {}
 
@@ -158,16 +161,22 @@ final class EncodedEdits implements AutoCloseable {
 
   /**
    * Reads {@code edits} up to the next commit point or {@link #TARGET_BATCH_BYTES}, and returns the
-   * size of their values.
+   * size of their values. It also stops at {@link #MAX_BUFFERED_KEY_BYTES}, and the result then
+   * includes the keys.
    */
   private static long readTransaction(EditCursor cursor, List<UnsealedEdit> edits) {
     long byteCount = 0;
+    long keyByteCount = 0;
     UnsealedEdit edit;
     do {
       edit = cursor.next();
       edits.add(edit);
       for (Cell cell : edit.change().cells()) {
         byteCount += cell.requireValue().getByteCount();
+      }
+      keyByteCount += edit.change().key().getBytes().length;
+      if (keyByteCount >= MAX_BUFFERED_KEY_BYTES) {
+        return byteCount + keyByteCount;
       }
     } while (!edit.isCommitPoint()
         && byteCount < TARGET_BATCH_BYTES

@@ -8,6 +8,7 @@ import io.syncline.core.value.Value.IntegerValue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,12 @@ public final class MergeResult {
   /** Beyond this many rows of a table, a result names only the table. */
   public static final int MAX_KEY_COUNT = 1_000;
 
+  /** A result also names only the table whose keys would take those of all tables beyond this. */
+  private static final long MAX_KEY_BYTES = 16 << 20;
+
   private final Map<String, List<List<Value>>> changedKeys = new TreeMap<>();
   private final Set<String> replacedTables = new HashSet<>();
+  private long keyByteCount;
   private long appliedEditCount;
   private long heldEditCount;
   private long failedBatchCount;
@@ -48,8 +53,8 @@ public final class MergeResult {
   }
 
   /**
-   * Returns the keys that received changes. Empty if they exceed {@link #MAX_KEY_COUNT}, if any row
-   * can have changed, or if a key has several spellings.
+   * Returns the keys that received changes. Empty if they exceed {@link #MAX_KEY_COUNT} or {@link
+   * #MAX_KEY_BYTES}, if any row can have changed, or if a key has several spellings.
    */
   public Optional<List<List<Value>>> findChangedKeys(String tableName) {
     return Optional.of(changedKeys.getOrDefault(tableName, List.of()))
@@ -114,7 +119,19 @@ public final class MergeResult {
 
   private void addKeyValues(String tableName, Stream<List<Value>> newKeys) {
     List<List<Value>> keys = changedKeys.computeIfAbsent(tableName, name -> new ArrayList<>());
-    newKeys.limit(MAX_KEY_COUNT + 1L - keys.size()).forEach(keys::add);
+    Iterator<List<Value>> iterator = newKeys.iterator();
+    while (keys.size() <= MAX_KEY_COUNT
+        && !replacedTables.contains(tableName)
+        && iterator.hasNext()) {
+      List<Value> key = iterator.next();
+      long byteCount = key.stream().mapToLong(Value::getByteCount).sum();
+      if (keyByteCount + byteCount > MAX_KEY_BYTES) {
+        replacedTables.add(tableName);
+      } else {
+        keys.add(key);
+        keyByteCount += byteCount;
+      }
+    }
   }
 
   /** Adds what a later step did. */

@@ -16,15 +16,30 @@ final class TextKeys {
   /** Twice SQLite's trigger depth, because a key change has two starts. Older starts never end. */
   private static final int MAX_START_COUNT = 2_000;
 
-  record Start(RecordKind kind, int tableId, List<Value> key) {}
+  /** Bounds the keys of starts that never end. The two starts of a key change may exceed it. */
+  private static final long MAX_KEY_BYTES = 16 << 20;
+
+  record Start(RecordKind kind, int tableId, List<Value> key) {
+    long countKeyBytes() {
+      long byteCount = 0;
+      for (Value value : key) {
+        byteCount += value.getByteCount();
+      }
+      return byteCount;
+    }
+  }
 
   /** Innermost first. */
   private final Deque<Start> openStarts = new ArrayDeque<>();
 
+  private long keyByteCount;
+
   void addStart(RecordKind kind, Table table, List<Value> key) {
     openStarts.addFirst(new Start(kind, table.getId(), key));
-    if (openStarts.size() > MAX_START_COUNT) {
-      openStarts.removeLast();
+    keyByteCount += openStarts.getFirst().countKeyBytes();
+    while (openStarts.size() > MAX_START_COUNT
+        || (keyByteCount > MAX_KEY_BYTES && openStarts.size() > 2)) {
+      keyByteCount -= openStarts.removeLast().countKeyBytes();
     }
   }
 
@@ -32,7 +47,7 @@ final class TextKeys {
   Start takeStart(RecordKind endKind, Table table, List<Value> key) {
     if (!ConvertedKeys.isConverted(table, key)) {
       if (!openStarts.isEmpty() && openStarts.getFirst().key.equals(key)) {
-        openStarts.removeFirst();
+        keyByteCount -= openStarts.removeFirst().countKeyBytes();
       }
       return new Start(endKind.getStartKind(), table.getId(), key);
     }
@@ -47,6 +62,7 @@ final class TextKeys {
           && (isUpdate || start.kind == endKind.getStartKind())
           && ConvertedKeys.isConversionOf(table, key, start.key)) {
         starts.remove();
+        keyByteCount -= start.countKeyBytes();
         return start;
       }
     }

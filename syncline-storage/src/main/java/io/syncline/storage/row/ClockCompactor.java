@@ -4,6 +4,7 @@ import io.syncline.core.row.RowKey;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,23 +83,24 @@ final class ClockCompactor {
 
   /**
    * Merges the runs at indexes {@code start} to {@code end}, of which the first can be unfinished.
+   * It exceeds {@code maxByteCount} until it has read as many bytes as opening the runs took, so
+   * the total I/O of a compaction is linear in the size of its runs, even with long keys.
    */
   private long mergeRuns(int start, int end, long maxByteCount) {
     List<ClockRun> selected = runs.subList(start, end);
     List<ClockRun> inputs = selected.stream().filter(run -> !run.isUnfinished()).toList();
-    ClockRunWriter writer = openWriter(selected.get(0));
     long[] readByteCount = {0};
-    ClockScanner scanner =
-        new ClockScanner(
-            inputs,
-            RowKey.MINIMUM,
-            blockId -> {
-              StoredBlock block = table.readBlock(blockId);
-              readByteCount[0] += block.getByteCount();
-              return block;
-            });
+    LongFunction<StoredBlock> blockLoader =
+        blockId -> {
+          StoredBlock block = table.readBlock(blockId);
+          readByteCount[0] += block.getByteCount();
+          return block;
+        };
+    ClockRunWriter writer = openWriter(selected.get(0), blockLoader);
+    ClockScanner scanner = new ClockScanner(inputs, RowKey.MINIMUM, blockLoader);
+    long byteLimit = Math.max(maxByteCount, 2 * readByteCount[0]);
     RowKey lastKey =
-        copyEntries(scanner, writer, end < runs.size(), () -> readByteCount[0] >= maxByteCount);
+        copyEntries(scanner, writer, end < runs.size(), () -> readByteCount[0] >= byteLimit);
     inputs.forEach(run -> table.deleteBlocks(run, lastKey));
     selected.clear();
     selected.addAll(writer.finishRun(inputs.get(0).runId() + (lastKey == null ? 0 : 1)));
@@ -108,11 +110,11 @@ final class ClockCompactor {
     return readByteCount[0];
   }
 
-  private ClockRunWriter openWriter(ClockRun newestRun) {
+  private ClockRunWriter openWriter(ClockRun newestRun, LongFunction<StoredBlock> blockLoader) {
     ClockRunWriter writer = new ClockRunWriter(table::addBlock);
     if (newestRun.isUnfinished()) {
       writer.continueRun(
-          newestRun, ClockBlock.openReader(table.readBlock(newestRun.rootBlockId())));
+          newestRun, ClockBlock.openReader(blockLoader.apply(newestRun.rootBlockId())));
       table.deleteBlock(newestRun.rootBlockId());
     }
     return writer;

@@ -51,6 +51,11 @@ public final class RowClocks {
     this.maxRetainedByteCount = maxRetainedByteCount;
   }
 
+  /** Returns the size of the blocks written by the cursors that never flush. */
+  public long getRetainedByteCount() {
+    return retainedByteCount.get();
+  }
+
   /** Passes every row clock of {@code table} to {@code consumer}, in key order. */
   public void forEachClock(Table table, Consumer<RowState> consumer) {
     forEachClock(

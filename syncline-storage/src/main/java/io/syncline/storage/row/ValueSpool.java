@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * thread adds values, and any may read them.
  */
 public final class ValueSpool {
-  /** A shorter value always stays on the heap. */
+  /** By default, a shorter value always stays on the heap. */
   static final int MIN_EXTERNAL_BYTES = 16 << 10;
 
   private static final long MAX_HEAP_BYTES = 32 << 20;
@@ -28,6 +28,7 @@ public final class ValueSpool {
   private static final AtomicLong UNCOLLECTED_BYTE_COUNT = new AtomicLong();
 
   private final Path directory;
+  private final int minExternalBytes;
   private @Nullable SpillBuffer buffer;
   private long heapByteCount;
 
@@ -38,7 +39,16 @@ public final class ValueSpool {
 
   /** Takes the directory for the temporary file. */
   public ValueSpool(Path directory) {
+    this(directory, MIN_EXTERNAL_BYTES);
+  }
+
+  /**
+   * Keeps each value below {@code minExternalBytes}, which must exceed the size of a number, on the
+   * heap.
+   */
+  public ValueSpool(Path directory, int minExternalBytes) {
     this.directory = directory;
+    this.minExternalBytes = minExternalBytes;
   }
 
   /** Creates the temporary file beside that of {@code database}. */
@@ -49,7 +59,7 @@ public final class ValueSpool {
   /** Returns a value that equals {@code value}. */
   public Value addValue(Value value) {
     int byteCount = value.getByteCount();
-    if (byteCount < MIN_EXTERNAL_BYTES || heapByteCount + byteCount <= MAX_HEAP_BYTES) {
+    if (byteCount < minExternalBytes || heapByteCount + byteCount <= MAX_HEAP_BYTES) {
       heapByteCount += byteCount;
       return value;
     }

@@ -79,6 +79,25 @@ class RowClockStoreTest {
     assertThat(database.queryLong("SELECT count(*) FROM _syncline_clock_block")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 30_000})
+  void compactsSeveralRowsPerStepIfOpeningRunsExceedsByteLimit(int keySuffixLength) {
+    keySuffix = "x".repeat(keySuffixLength);
+    RowClocks clocks = new RowClocks(database);
+    for (int runIndex = 0; runIndex < 3; runIndex++) {
+      writeClocks(clocks.openCursor(TABLE), 200);
+    }
+    clocks.flushBlocks();
+
+    int stepCount = 0;
+    while (store.runCompactionStep(CATALOG, 50_000)) {
+      stepCount++;
+    }
+
+    assertThat(stepCount).isBetween(2, expected.size() / 20);
+    checkClocks(new RowClocks(database));
+  }
+
   @Test
   void keepsFewRunsAfterManyMergesOfOneRow() {
     for (int index = 0; index < 1_000; index++) {

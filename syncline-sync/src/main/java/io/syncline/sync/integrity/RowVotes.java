@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A depot's record of which sites have which contents of the rows that some site disputes. Confined
@@ -14,8 +15,10 @@ import java.util.stream.Stream;
  */
 final class RowVotes {
   static final int MAX_ROW_COUNT = 10_000;
+  static final long MAX_KEY_BYTES = 32 << 20;
 
   private final Map<RowReference, Tally> tallies = new LinkedHashMap<>();
+  private long keyByteCount;
 
   /** The votes that were cast while the depot had the contents {@code depotHash}. */
   private record Tally(long depotHash, Map<SiteIdentity, Long> hashesBySite) {}
@@ -25,17 +28,26 @@ final class RowVotes {
    * row.
    */
   void recordVote(RowReference row, long depotHash, SiteIdentity site, long siteHash) {
-    Tally tally = tallies.remove(row);
+    Tally tally = removeTally(row);
     if (tally == null || tally.depotHash() != depotHash) {
       tally = new Tally(depotHash, new LinkedHashMap<>());
     }
     tally.hashesBySite().put(site, siteHash);
     if (tally.hashesBySite().values().stream().anyMatch(hash -> hash != depotHash)) {
       tallies.put(row, tally);
+      keyByteCount += row.key().getBytes().length;
     }
-    if (tallies.size() > MAX_ROW_COUNT) {
-      tallies.remove(tallies.keySet().iterator().next());
+    while (tallies.size() > MAX_ROW_COUNT || (keyByteCount > MAX_KEY_BYTES && tallies.size() > 1)) {
+      removeTally(tallies.keySet().iterator().next());
     }
+  }
+
+  private @Nullable Tally removeTally(RowReference row) {
+    Tally tally = tallies.remove(row);
+    if (tally != null) {
+      keyByteCount -= row.key().getBytes().length;
+    }
+    return tally;
   }
 
   /** Returns the other sites that have {@code contentHash}. */
