@@ -201,6 +201,21 @@ class ConflictTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"DELETE FROM topic WHERE id = 7", "UPDATE topic SET reply_count = 9 WHERE id = 7"})
+  void listsWriteAsUndeterminedThatACopyFoldedBeforeASnapshot(String sql) {
+    fleet.executeSql(ana, "INSERT INTO topic VALUES (7, 1)");
+    try (Replica copy = openCopy(ana)) {
+      mergeBatches(office, sealBatch(ana), fleet.commitBatch(copy, sql));
+    }
+    Path snapshotFile = directory.resolve("folded.db");
+    office.writeSnapshot(snapshotFile);
+
+    ana.mergeSnapshot(snapshotFile);
+
+    assertThat(queryRows(ana, "SELECT kind FROM syncline_conflicts")).isSubsetOf("'undetermined'");
+  }
+
   @Test
   void listsWriteOfACopyBetweenTwoFoldedWritesOfTheOriginal() {
     fleet.executeSql(ana, "UPDATE topic SET reply_count = 3");

@@ -178,8 +178,20 @@ final class ConflictRules {
     boolean isUndetermined =
         loss.kind() == Kind.TRACKED
             ? (isSnapshot && !loss.equals(listed)) || hasNewEarlierDelete(cell)
-            : laterWrites.stream().anyMatch(this::lacksReplacedTime);
+            : laterWrites.stream().anyMatch(this::lacksReplacedTime)
+                || (!loss.equals(listed) && mayBeFoldedByCopy(cell, loss));
     return isUndetermined ? new Loss(Kind.UNDETERMINED, loss.winnerTime()) : loss;
+  }
+
+  /**
+   * Unlike a batch, a snapshot does not have the {@link FoldedEdits} of another copy of this site.
+   */
+  private boolean mayBeFoldedByCopy(Cell cell, Loss loss) {
+    Timestamp winnerTime = loss.winnerTime();
+    return isSnapshot
+        && winnerTime != null
+        && winnerTime.siteId() == cell.timestamp().siteId()
+        && winnerTime.isAfter(cell.timestamp());
   }
 
   /** Returns whether the table of the author of {@code later} certainly showed {@code write}. */
