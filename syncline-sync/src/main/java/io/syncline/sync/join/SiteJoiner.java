@@ -115,7 +115,7 @@ public final class SiteJoiner {
         schema.setPin(options.pin());
       }
       Site.installMigrations(store, replica);
-      schema.applyPendingMigrations();
+      replica.applyPendingMigrations();
       if (options.snapshotFile() == null) {
         replica.getOutbox().recordClockAccepted(0); // A depot checks the clock before a download.
       }
