@@ -12,6 +12,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.MissingRow;
 import io.syncline.storage.batch.RequiredWrite;
 import io.syncline.storage.merge.RowEventIndex.IndexedBatch;
+import io.syncline.storage.schema.ResidualBlocks;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,7 +60,7 @@ final class RowDependencies {
   private record SegmentWrite(RequiredWrite write, @Nullable Hash segmentHash) {}
 
   /**
-   * Takes the index of the held batches, which outlives a merge.
+   * Takes the index of the held batches and of those of pending migrations, which outlives a merge.
    *
    * @param isReplayed whether a held batch applies in this merge, before the examined one
    */
@@ -229,7 +230,8 @@ final class RowDependencies {
 
   private RowEventIndex getHeldIndex() {
     if (!isHeldIndexCurrent) {
-      heldIndex.refreshIndex(stores.held);
+      heldIndex.refreshIndex(
+          stores.held, new ResidualBlocks(stores.database).openPendingBatches(stores.schema));
       isHeldIndexCurrent = true;
     }
     return heldIndex;

@@ -8,6 +8,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -50,17 +51,14 @@ final class RowEventIndex {
     Arrays.sort(entries, 0, entryCount);
   }
 
-  /** Makes the index describe {@code held}, decoding only the batches that it lacks. */
-  void refreshIndex(HeldBatches held) {
+  /**
+   * Makes the index describe {@code held} and {@code residualBatches}, decoding only the batches
+   * that it lacks.
+   */
+  void refreshIndex(HeldBatches held, List<Batch> residualBatches) {
     unappliedIndexes.clear();
-    held.forEachHash(
-        MAX_ENTRY_COUNT / ENTRIES_PER_BATCH,
-        hash -> {
-          Integer index = indexesByHash.get(hash);
-          if (index != null) {
-            unappliedIndexes.set(index);
-          }
-        });
+    residualBatches.forEach(batch -> markUnapplied(batch.hash()));
+    held.forEachHash(MAX_ENTRY_COUNT / ENTRIES_PER_BATCH, this::markUnapplied);
     if (unappliedIndexes.cardinality() * 4 < batches.size()) {
       clearIndex();
     }
@@ -71,6 +69,7 @@ final class RowEventIndex {
             held.findBatch(hash).ifPresent(this::addBatch);
           }
         });
+    residualBatches.forEach(this::addResidualBatch);
     Arrays.sort(entries, 0, entryCount);
   }
 
@@ -132,6 +131,23 @@ final class RowEventIndex {
       }
     }
     return latestBatch;
+  }
+
+  private void addResidualBatch(Batch batch) {
+    try {
+      addBatch(batch);
+    } catch (StorageException e) {
+      throw e;
+    } catch (SynclineException expected) {
+      // A damaged block must not stop merges. Its migration fetches it again.
+    }
+  }
+
+  private void markUnapplied(Hash hash) {
+    Integer index = indexesByHash.get(hash);
+    if (index != null) {
+      unappliedIndexes.set(index);
+    }
   }
 
   private boolean hasCapacity() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * A replica's copy of the blocks of each unapplied migration's residual batches. They share the
@@ -89,6 +90,15 @@ public final class ResidualBlocks {
         && new MigrationStore(database).getAppliedVersion() < migration.getVersion()) {
       throw new MissingBlocksException(migration, missingCount);
     }
+  }
+
+  /** Returns the batches of each unapplied migration whose blocks are all stored. */
+  public List<Batch> openPendingBatches(ReplicaSchema schema) {
+    return IntStream.rangeClosed(schema.getVersion() + 1, schema.getLatestVersion())
+        .mapToObj(version -> schema.findMigration(version).orElseThrow())
+        .filter(migration -> listMissingHashes(migration).isEmpty())
+        .flatMap(migration -> openBatches(migration).stream())
+        .toList();
   }
 
   /** Returns the batches of {@code migration}, which are readable until its blocks are deleted. */
