@@ -84,7 +84,6 @@ class SnapshotLoadFuzzTest {
   }
 
   @Test
-  @ExpectedFailure("conf50")
   void sealsSameReplacementFlagsAfterEitherLoad() throws IOException {
     runSeeds(28, 1);
   }

@@ -143,6 +143,10 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
         .filter(
             row -> {
               RowState clock = cursor.findClock(row.key());
+              if (hasShadowedRowsByTableId.computeIfAbsent(table.getId(), seenRows::hasRows)) {
+                // A merge after the INSERT can have changed the clock.
+                clock = seenRows.listVersions(table, row.key(), clock).get(0).row();
+              }
               return clock == null || !clock.isVisible() || row.deleteTime() != null;
             })
         .mapToLong(row -> Objects.requireNonNull(row.insertTime()).clock())
