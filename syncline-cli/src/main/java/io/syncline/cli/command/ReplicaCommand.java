@@ -11,6 +11,7 @@ abstract class ReplicaCommand extends SiteCommand {
   @Override
   final int runOnSite(Site site) {
     try (Replica replica = site.openReplica()) {
+      replica.getOutbox().tryRecordClockSample();
       return runOnReplica(site, replica);
     }
   }

@@ -14,6 +14,7 @@ import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores what a site has observed about its wall clock, for {@link ClockHistory}. */
@@ -82,9 +83,9 @@ final class ClockSamples {
 
   /**
    * Writes only if the wall clock stepped, the machine restarted, or the clock is behind an edit
-   * that this instance has not seen.
+   * that this instance has not seen. {@code transactionRunner} runs that write.
    */
-  void recordSample() {
+  void recordSample(Consumer<Runnable> transactionRunner) {
     long eventId = getLastEventId();
     long sequence = getLastSequence(); // Read first: these edits certainly precede the sample.
     ClockEvent previous = lastReading;
@@ -100,7 +101,7 @@ final class ClockSamples {
       lastReading = new ClockEvent(sequence, Kind.READING, sample, 0);
       lastEventId = eventId;
     } else {
-      database.runInTransaction(() -> recordEvent(Kind.READING, 0));
+      transactionRunner.accept(() -> recordEvent(Kind.READING, 0));
     }
   }
 
@@ -120,17 +121,23 @@ final class ClockSamples {
         && lastEventId == getLastEventId()
         && !lastReading.sample().isContinuedBy(event.sample())) {
       insertEvent(lastReading);
-    } else if (depotSample == null
-        && findLastEvent("").filter(last -> isRepetition(last, event)).isPresent()) {
-      lastEventId = getLastEventId();
-      insertEvent(event);
-      database.execute("DELETE FROM _syncline_clock_event WHERE id = ?", lastEventId);
-      return;
     }
     insertEvent(event);
     if (depotSample != null) {
       new ProvisionalRefusals(database).addRefusal(lastEventId, depotSample);
+    } else {
+      removeRedundantEvents();
     }
+  }
+
+  /** Returns whether the clock has run for {@code ageMillis} since the last event, with no step. */
+  boolean isLastEventOlderThan(long ageMillis) {
+    ClockSample sample = ClockSample.read(clock);
+    return findLastEvent("")
+        .map(ClockEvent::sample)
+        .filter(last -> last.isContinuedBy(sample))
+        .filter(last -> sample.wallMillis() - last.wallMillis() > ageMillis)
+        .isPresent();
   }
 
   Optional<ClockEvent> findLastCheck() {
@@ -206,11 +213,52 @@ final class ClockSamples {
         findLastEvent("").map(event -> event.sample().wallMillis()).orElse(0L));
   }
 
-  /** A retry without an edit or a step in between adds nothing to the previous check. */
-  private static boolean isRepetition(ClockEvent previous, ClockEvent event) {
-    return previous.kind() == event.kind()
-        && previous.sequence() == event.sequence()
-        && previous.sample().isContinuedBy(event.sample());
+  /** Examines the two events before the newest one: a seal can make the older one redundant. */
+  private void removeRedundantEvents() {
+    for (int offset = 1; offset >= 0; offset--) {
+      List<ClockEvent> events =
+          database.queryList(
+              SELECT_SQL + "ORDER BY id DESC LIMIT 3 OFFSET ?", ClockSamples::readEvent, offset);
+      if (events.size() == 3 && isRedundant(events.get(2), events.get(1), events.get(0))) {
+        database.execute(
+            """
+            DELETE FROM _syncline_clock_event WHERE depot_origin_id IS NULL
+              AND id = (SELECT id FROM _syncline_clock_event ORDER BY id DESC LIMIT 1 OFFSET ?)""",
+            offset + 1);
+      }
+    }
+  }
+
+  /**
+   * Of checks without an edit or a step between them, the first and the last are needed. A reading
+   * is needed next to a step, if it is behind an edit, or if it is the last one before edits.
+   */
+  private boolean isRedundant(ClockEvent previous, ClockEvent event, ClockEvent next) {
+    if (event.kind() != next.kind()
+        || !previous.sample().isContinuedBy(event.sample())
+        || !event.sample().isContinuedBy(next.sample())
+        || !previous.sample().isContinuedBy(next.sample())) {
+      return false;
+    }
+    if (event.kind() != Kind.READING) {
+      return previous.kind() == event.kind() && previous.sequence() == next.sequence();
+    }
+    long earlierEditMillis = readLastEditMillisBetween(previous, event);
+    long laterEditMillis = readLastEditMillisBetween(event, next);
+    return earlierEditMillis == 0
+        ? laterEditMillis == 0
+        : earlierEditMillis <= event.sample().wallMillis()
+            && laterEditMillis <= next.sample().wallMillis();
+  }
+
+  /** Returns 0 if no unsealed edit lies between {@code start} and {@code end}. */
+  private long readLastEditMillisBetween(ClockEvent start, ClockEvent end) {
+    return database.queryLong(
+        Text.format(
+            "SELECT %s FROM %s WHERE sequence > ? AND sequence <= ? AND %s ORDER BY sequence DESC LIMIT 1",
+            OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL),
+        start.sequence(),
+        end.sequence());
   }
 
   long getLastEventId() {

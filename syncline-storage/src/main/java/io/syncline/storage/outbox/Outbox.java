@@ -13,12 +13,14 @@ import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.StorageException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The local edits that are not sealed yet. Triggers store values and raw wall times; timestamps are
@@ -252,6 +254,10 @@ public final class Outbox {
   public void removeThrough(long sequence, long lastClock) {
     restampLog.recordSeal(corrections, sequence, clock.getEpochMillis());
     removeRecords(sequence, lastClock);
+    // The wall times of the removed edits were lower bounds on the start of a later clock error.
+    if (clockSamples.isLastEventOlderThan(ClockSample.MIN_STEP_MILLIS)) {
+      storeClockReading();
+    }
   }
 
   /** Discards all edits and clock evidence, for a copy of the file that becomes another site. */
@@ -311,7 +317,30 @@ public final class Outbox {
    * is two point reads, so call it often.
    */
   public void recordClockSample() {
-    clockSamples.recordSample();
+    clockSamples.recordSample(database::runInTransaction);
+  }
+
+  /** Like {@link #recordClockSample}, but never waits for the write lock and never fails. */
+  public void tryRecordClockSample() {
+    try {
+      clockSamples.recordSample(database::runOptionalTransaction);
+    } catch (StorageException e) {
+      LoggerFactory.getLogger(Outbox.class).debug("cannot record a clock sample", e);
+    }
+  }
+
+  /**
+   * Stores a reading without a step once the time since the last event could contain a clock error.
+   * Never waits for the write lock. Call it outside a transaction.
+   */
+  public void refreshClockReading() {
+    if (clockSamples.isLastEventOlderThan(Clock.MAX_SKEW_MILLIS)) {
+      database.runOptionalTransaction(this::storeClockReading);
+    }
+  }
+
+  private void storeClockReading() {
+    clockSamples.recordEvent(ClockEvent.Kind.READING, 0);
   }
 
   /**

@@ -236,16 +236,27 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
     return CompletableFuture.failedFuture(cause);
   }
 
-  /** On a depot's directory, the stored problem is that of the server. */
+  /**
+   * Also samples the clock, since a round can fail before its first heartbeat. On a depot's
+   * directory, the stored problem is that of the server.
+   */
   private CompletableFuture<SyncResult> recordRoundFailure(Throwable failure) {
     RuntimeException cause = Futures.unwrapFailure(failure);
-    if (stopped != null || services.getSite().getIdentity().role().isDepot()) {
+    if (stopped != null) {
       return CompletableFuture.failedFuture(cause);
     }
+    boolean isDepot = services.getSite().getIdentity().role().isDepot();
     String description = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     return services
         .getReplica()
-        .execute(replica -> SyncProblem.storeRoundFailure(replica.getDatabase(), description))
+        .execute(
+            replica -> {
+              if (!isDepot) {
+                SyncProblem.storeRoundFailure(replica.getDatabase(), description);
+              }
+              replica.getOutbox().tryRecordClockSample();
+              replica.getOutbox().refreshClockReading();
+            })
         .handle(
             (unused, storageFailure) -> {
               throw cause;

@@ -130,7 +130,11 @@ public final class ClockRecorder {
       isSampling = true;
       Futures.handleOutcome(
           replica
-              .execute(opened -> opened.getOutbox().recordClockSample())
+              .execute(
+                  opened -> {
+                    opened.getOutbox().recordClockSample();
+                    opened.getOutbox().refreshClockReading();
+                  })
               .whenComplete((result, failure) -> isSampling = false),
           unused -> {},
           failure -> LOGGER.debug("cannot record a clock sample", failure));
