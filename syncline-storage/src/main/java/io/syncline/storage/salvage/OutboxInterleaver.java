@@ -68,11 +68,7 @@ final class OutboxInterleaver {
         SELECT NULL, first_sequence, last_sequence, first_wall_millis, last_wall_millis, error_millis
         FROM source._syncline_restamped_range WHERE (first_sequence, first_wall_millis) NOT IN (
           SELECT first_sequence, first_wall_millis FROM main._syncline_restamped_range)""");
-    for (String name : TABLE_NAMES) {
-      database.executeScript(
-          Text.format(
-              "CREATE TABLE %s%2$s AS SELECT * FROM main._syncline_%2$s", TARGET_PREFIX, name));
-    }
+    copyTargetTables();
     database.executeScript(
         """
         CREATE INDEX temp._syncline_target_record ON _syncline_target_outbox(sequence);
@@ -91,6 +87,34 @@ final class OutboxInterleaver {
         appendRecords(item);
       }
     }
+    dropTargetCopies();
+  }
+
+  /** Merges only the clock events. Needs a transaction, and every source record in the target. */
+  void interleaveEvents() {
+    copyTargetTables();
+    database.execute("DELETE FROM main._syncline_clock_event");
+    List<Item> targetItems = readTargetItems();
+    lastSequence = computeStartSequence(targetItems);
+    for (Item item : mergeItems(targetItems, readSourceItems())) {
+      if (item.eventId != 0) {
+        appendEvent(item);
+      } else if (item.tablePrefix.equals(TARGET_PREFIX)) {
+        lastSequence = item.lastSequence;
+      }
+    }
+    dropTargetCopies();
+  }
+
+  private void copyTargetTables() {
+    for (String name : TABLE_NAMES) {
+      database.executeScript(
+          Text.format(
+              "CREATE TABLE %s%2$s AS SELECT * FROM main._syncline_%2$s", TARGET_PREFIX, name));
+    }
+  }
+
+  private void dropTargetCopies() {
     TABLE_NAMES.forEach(name -> database.executeScript("DROP TABLE " + TARGET_PREFIX + name));
   }
 

@@ -23,7 +23,8 @@ final class OutboxTransfer {
 
   /**
    * Copies from the attached database {@code source}, whose outbox is reconciled. Skips the records
-   * that {@code target} has too, as a backup of that file can. Needs a transaction.
+   * that {@code target} has too, as a backup of that file can, but not their clock evidence. Needs
+   * a transaction.
    *
    * @return whether it appended a record
    */
@@ -32,6 +33,9 @@ final class OutboxTransfer {
     Outbox outbox = target.getOutbox();
     Optional<Long> commonSequence = findCommonSequence(database);
     if (commonSequence.isEmpty()) {
+      if (hasSourceWrites(database)) {
+        new OutboxInterleaver(database).interleaveEvents();
+      }
       return false;
     }
     outbox.reconcileRows(target.getSchema().getCatalog());
@@ -44,6 +48,12 @@ final class OutboxTransfer {
     outbox.recordSchemaVersion(target.getSchema().getVersion());
     outbox.recordReceivedClock(Merger.readMaxClock(database));
     return true;
+  }
+
+  private static boolean hasSourceWrites(Database database) {
+    return database.queryLong(
+            "SELECT 1 FROM source._syncline_outbox WHERE " + RecordKind.IS_START_SQL + " LIMIT 1")
+        != 0;
   }
 
   /** Keeps the sequences of the source, to which its restamped ranges and seen rows refer. */

@@ -103,7 +103,7 @@ public final class Backup {
   public static Optional<ReplacedFiles> restoreBackup(Path directory, Path file, Clock clock) {
     SiteLayout layout = new SiteLayout(directory);
     if (!Files.exists(layout.getIdentityFile())) {
-      extractSite(directory, file, clock);
+      extractSite(directory, file, clock, /* samplesClock= */ true);
       return Optional.empty();
     }
     try (SiteReplacement replacement = new SiteReplacement(layout)) {
@@ -116,7 +116,7 @@ public final class Backup {
   private static ReplacedFiles restoreOverSite(
       SiteLayout layout, SiteReplacement replacement, Path file, Clock clock) throws IOException {
     SiteLayout staged = new SiteLayout(replacement.getScratchDirectory().resolve("restore"));
-    extractSite(staged.directory(), file, clock);
+    extractSite(staged.directory(), file, clock, /* samplesClock= */ false);
     checkSameSite(layout, staged, file);
     if (Files.exists(staged.getCorruptionMarkerFile())) {
       throw new SynclineException(
@@ -132,8 +132,8 @@ public final class Backup {
     SiteLayout previous = replacement.copyLockedDatabases(replaced.losses());
     Files.copy(layout.getIdentityFile(), previous.getIdentityFile());
     keepSignedRecords(previous, staged, clock);
-    if (DatabaseFiles.hasContent(previous.getDatabaseFile())) {
-      try (Replica replica = Replica.open(staged.getDatabaseFile(), clock)) {
+    try (Replica replica = Replica.open(staged.getDatabaseFile(), clock)) {
+      if (DatabaseFiles.hasContent(previous.getDatabaseFile())) {
         replaced
             .losses()
             .addAll(
@@ -145,6 +145,7 @@ public final class Backup {
         FileWarnings.recordReplacementLosses(
             replica.getDatabase(), replaced.directory(), replaced.losses(), clock.getEpochMillis());
       }
+      replica.getOutbox().tryRecordClockSample(); // It must follow the edits of both files.
     }
     if (!Files.exists(staged.getLogFile())) {
       StreamLog.open(staged.getLogFile(), clock).close();
@@ -172,7 +173,7 @@ public final class Backup {
     }
   }
 
-  private static void extractSite(Path directory, Path file, Clock clock) {
+  private static void extractSite(Path directory, Path file, Clock clock, boolean samplesClock) {
     try (SiteSetup setup = SiteSetup.beginSetup(directory)) {
       Path stagingDirectory = setup.getLayout().getSnapshotDirectory();
       List<Path> deferredDirectories = new ArrayList<>();
@@ -200,6 +201,9 @@ public final class Backup {
                 () ->
                     new RestoredEdits(replica.getDatabase())
                         .recordEdits(replica.getOutbox(), clock.getEpochMillis()));
+        if (samplesClock) {
+          replica.getOutbox().tryRecordClockSample();
+        }
       } catch (StorageException e) {
         if (!e.isCorrupt()) {
           throw e;
