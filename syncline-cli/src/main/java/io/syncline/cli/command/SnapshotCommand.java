@@ -8,6 +8,8 @@ import io.syncline.sync.join.SnapshotFetcher;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.site.SnapshotFile;
+import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.ClockStepDetector;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -54,12 +56,24 @@ final class SnapshotCommand extends SiteCommand {
     }
   }
 
+  /** Stores a depot's refusal of the clock in the replica of {@code site} before it throws it. */
   static Path downloadSnapshot(ProcessContext context, Site site) {
+    ClockStepDetector clockSteps = new ClockStepDetector(site.getClock());
     try (NodeRuntime runtime = new NodeRuntime(context);
         ProgressBar bar = new ProgressBar(context)) {
       return Futures.awaitResult(
           SnapshotFetcher.downloadSnapshot(
               runtime.getEnvironment(), site, bar::updateSnapshotProgress));
+    } catch (ClockSkewException skew) {
+      try (Replica replica = site.openReplica()) {
+        if (!clockSteps.hasStepped()) {
+          replica
+              .getOutbox()
+              .recordProvisionalRefusal(
+                  skew.getOffsetMillis(), skew.getEventKind(), skew.getPeerSample());
+        }
+      }
+      throw skew;
     }
   }
 }
