@@ -64,6 +64,10 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public ResultSet getGeneratedKeys() throws SQLException {
+    if (keySource == KeySource.ROWID
+        && KeySource.selectSource(connection, checkedSql) != KeySource.ROWID) {
+      insertedKeys.clearKeys(); // After a migration, the rowid is no longer the key.
+    }
     return insertedKeys.createResultSet();
   }
 

@@ -399,6 +399,17 @@ class StatementTest extends FleetTestBase {
   }
 
   @Test
+  void omitsRowidAfterKeyTypeChange() throws SQLException {
+    fleet.publishMigration("CREATE TABLE tool(id INTEGER PRIMARY KEY)");
+    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO tool VALUES (200)")) {
+      fleet.publishMigration(
+          "CREATE TABLE t(id BIGINT PRIMARY KEY); INSERT INTO t SELECT * FROM tool; DROP TABLE tool; ALTER TABLE t RENAME TO tool");
+      assertThat(insert.executeUpdate()).isOne();
+      assertThat(readColumn(insert.getGeneratedKeys())).isSubsetOf("200");
+    }
+  }
+
+  @Test
   void returnsKeyOfInsertWithReturningClause() throws SQLException {
     try (PreparedStatement insert =
         connection.prepareStatement(

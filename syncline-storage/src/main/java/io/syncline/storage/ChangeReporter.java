@@ -1,9 +1,11 @@
 package io.syncline.storage;
 
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.StorageException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +72,38 @@ public final class ChangeReporter {
 
   private void reportChanges(MergeResult result) {
     if (listener != null && !result.getChangedTables().isEmpty()) {
+      for (String tableName : List.copyOf(result.getChangedTables())) {
+        boolean hasCompositeKeys =
+            result
+                .findChangedKeys(tableName)
+                .filter(keys -> !keys.isEmpty() && keys.get(0).size() > 1)
+                .isPresent();
+        if (hasCompositeKeys && !hasDeclaredKeyOrder(tableName)) {
+          result.addReplacedTable(tableName);
+        }
+      }
       listener.accept(result);
+    }
+  }
+
+  /** The catalog keeps the original order of key columns across rebuilds. False if unknown. */
+  private boolean hasDeclaredKeyOrder(String tableName) {
+    try {
+      List<String> declaredNames =
+          schema
+              .getDatabase()
+              .queryList(
+                  "SELECT name FROM pragma_table_info(?) WHERE pk ORDER BY pk",
+                  row -> row.getString(0),
+                  tableName);
+      List<String> catalogNames =
+          schema.getCatalog().findLiveTable(tableName).stream()
+              .flatMap(table -> table.getKeyColumns().stream())
+              .map(Column::name)
+              .toList();
+      return declaredNames.isEmpty() || declaredNames.equals(catalogNames);
+    } catch (StorageException e) {
+      return false;
     }
   }
 

@@ -201,8 +201,8 @@ public final class SqlExecutor {
     }
     RowWriter writer = format.createWriter(output, columnNames);
     for (long rowCount = 1; rows.next(); rowCount++) {
-      if (rowCount % ROWS_PER_FLUSH == 0 && output.checkError()) {
-        throw new SQLException("standard output is closed or full");
+      if (rowCount % ROWS_PER_FLUSH == 0) {
+        flushOutput();
       }
       List<@Nullable Object> values = new ArrayList<>(columnNames.size());
       for (int column = 1; column <= columnNames.size(); column++) {
@@ -211,5 +211,12 @@ public final class SqlExecutor {
       writer.writeRow(values);
     }
     writer.finishRows();
+    flushOutput(); // A write error must fail the script before its COMMIT.
+  }
+
+  private void flushOutput() throws SQLException {
+    if (output.checkError()) {
+      throw new SQLException("standard output is closed or full");
+    }
   }
 }

@@ -5,6 +5,7 @@ import static io.syncline.storage.capture.CapturedTable.joinTerms;
 
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
@@ -130,7 +131,9 @@ final class UniqueTriggers {
         String hasDuplicate =
             createChangeTest(index, isInsert)
                 + createMatchTest(index, "NOT " + table.matchKey("t", "NEW"));
-        triggers.add(table.createTrigger(name, event, hasDuplicate, body));
+        triggers.add(
+            table.createTrigger(
+                name, event, hasDuplicate, isInsert ? appendCascadeCheck(body) : body));
         // SQLite checks UNIQUE before the key's declared REPLACE has deleted the duplicate.
         if (isKeyReplacedByDefault()) {
           triggers.add(
@@ -143,6 +146,18 @@ final class UniqueTriggers {
       }
     }
     return triggers;
+  }
+
+  /**
+   * The new row is stored already, so the DELETE of a duplicate in {@code body} can cascade to it.
+   */
+  private List<String> appendCascadeCheck(List<String> body) {
+    if (!SqlStatement.parse(table.definition().sql()).containsSequence("DELETE", "CASCADE")) {
+      return body;
+    }
+    String check =
+        "SELECT RAISE(ABORT,'FOREIGN KEY constraint failed') WHERE NOT " + createKeyTest();
+    return Stream.concat(body.stream(), Stream.of(check)).toList();
   }
 
   /** Without a conflict clause, ABORT is left to the AFTER trigger, whose message is exact. */

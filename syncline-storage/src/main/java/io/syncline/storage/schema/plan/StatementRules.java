@@ -58,6 +58,11 @@ final class StatementRules {
               "fill it from a replicated table by triggers in the same migration; or pass --unreplicated %s and name the triggers that fill it local_*. Each site then maintains its own",
               name));
     }
+    if (UniqueIndexes.collidesWithGeneratedIndex(draft.getDatabase(), statement)) {
+      return refuseStatement(
+          Text.format("the index of a UNIQUE constraint has the name %s", name),
+          "rename the new index");
+    }
     if (createsKeylessHistoryTable(statement)) {
       draft.markUnreplicated(name);
     }

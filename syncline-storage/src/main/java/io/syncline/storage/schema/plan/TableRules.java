@@ -62,7 +62,7 @@ final class TableRules {
       checkColumn(column, olderDefinition);
     }
     if (table.hasRowidAlias()) {
-      checkKeyBounds(olderDefinition == null);
+      checkKeyBounds(olderDefinition);
     }
     if (olderDefinition != null) {
       checkRetainedIndexes(olderDefinition);
@@ -119,25 +119,21 @@ final class TableRules {
   }
 
   /** Finds each CHECK on the rowid alias that rejects the keys that sites assign. */
-  private void checkKeyBounds(boolean isNewTable) {
+  private void checkKeyBounds(@Nullable TableDefinition olderDefinition) {
     String keyName = table.key().get(0).name();
-    if (isNewTable) {
+    if (olderDefinition == null) {
       diagnostics.addNote(
           "Keys that the database assigns to INTEGER PRIMARY KEY columns are large; read them as 64-bit integers.");
     }
-    for (Constraint check : definition.getConstraints(Constraint.Kind.CHECK)) {
-      String condition = SqlText.getSource(definition.sql(), check.operand());
-      if (!definition.findInputColumns(check.operand()).equals(Set.of(foldCase(keyName)))
-          || (isKeyAccepted(condition, KeyLayout.MIN_ASSIGNED_KEY)
-              && isKeyAccepted(condition, KeyLayout.MIN_LARGE_KEY - 1))) {
-        continue;
-      }
+    for (String condition : listKeyBounds(definition)) {
       String problem =
           Text.format(
               "CHECK (%s) rejects the keys that sites assign, so each INSERT into %s without %s fails",
               condition, table.name(), keyName);
       // A table for one row, as with CHECK (id = 1), gets its key from the application.
-      if (isNewTable && isKeyAccepted(condition, 1) && isKeyAccepted(condition, 2)) {
+      if (isKeyAccepted(condition, 1)
+          && isKeyAccepted(condition, 2)
+          && (olderDefinition == null || listKeyBounds(olderDefinition).isEmpty())) {
         diagnostics.addObstacle(
             problem,
             "remove the upper bound; or, if the application gives every key, declare it INT PRIMARY KEY");
@@ -145,6 +141,19 @@ final class TableRules {
         diagnostics.addWarning(problem + ".");
       }
     }
+  }
+
+  /** Returns the CHECK conditions of {@code source} that reject assigned keys. */
+  private List<String> listKeyBounds(TableDefinition source) {
+    Set<String> keyNames = Set.of(foldCase(table.key().get(0).name()));
+    return source.getConstraints(Constraint.Kind.CHECK).stream()
+        .filter(check -> source.findInputColumns(check.operand()).equals(keyNames))
+        .map(check -> SqlText.getSource(source.sql(), check.operand()))
+        .filter(
+            condition ->
+                !isKeyAccepted(condition, KeyLayout.MIN_ASSIGNED_KEY)
+                    || !isKeyAccepted(condition, KeyLayout.MIN_LARGE_KEY - 1))
+        .toList();
   }
 
   private boolean isKeyAccepted(String condition, long key) {

@@ -132,14 +132,46 @@ final class UniqueIndexes {
 
   /** Returns CREATE UNIQUE INDEX for a constraint, under a name that is not in use. */
   private String createIndexSql(String tableName, List<IndexColumn> columns) {
-    String baseName =
-        columns.stream()
-            .map(IndexColumn::name)
-            .collect(Collectors.joining("_", "unique_" + tableName + "_", ""));
-    String name = SchemaObject.findUnusedName(database, baseName);
+    String name = SchemaObject.findUnusedName(database, formatIndexName(tableName, columns));
+    return "CREATE UNIQUE INDEX " + quoteIdentifier(name) + formatOnClause(tableName, columns);
+  }
+
+  /**
+   * Returns whether IF NOT EXISTS skips {@code statement} because of a generated index with another
+   * definition.
+   */
+  static boolean collidesWithGeneratedIndex(Database database, SqlStatement statement) {
+    if (!statement.containsSequence("CREATE", "UNIQUE", "INDEX", "IF", "NOT", "EXISTS")) {
+      return false;
+    }
+    SchemaObject index =
+        SchemaObject.find(database, "index", statement.getObjectName()).orElse(null);
+    if (index == null
+        || database.queryLong("SELECT min(cid) FROM pragma_index_info(?)", index.name()) < 0) {
+      return false;
+    }
+    List<IndexColumn> columns = TableInfo.readIndexColumns(database, index.name());
+    return index.name().equals(formatIndexName(index.tableName(), columns))
+        && index.sql().endsWith(formatOnClause(index.tableName(), columns))
+        && !listDefinitionWords(index.parseSql()).containsAll(listDefinitionWords(statement));
+  }
+
+  private static List<String> listDefinitionWords(SqlStatement index) {
+    return index.skipObjectName().getRemainingTokens().stream()
+        .filter(token -> !token.matchesAny("ASC", "DESC"))
+        .map(token -> foldCase(token.getName()))
+        .toList();
+  }
+
+  private static String formatIndexName(String tableName, List<IndexColumn> columns) {
+    return columns.stream()
+        .map(IndexColumn::name)
+        .collect(Collectors.joining("_", "unique_" + tableName + "_", ""));
+  }
+
+  private static String formatOnClause(String tableName, List<IndexColumn> columns) {
     return Text.format(
-        "CREATE UNIQUE INDEX %s ON %s(%s)",
-        quoteIdentifier(name),
+        " ON %s(%s)",
         quoteIdentifier(tableName),
         columns.stream().map(IndexColumn::formatTerm).collect(Collectors.joining(", ")));
   }
