@@ -9,16 +9,11 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, run_scenario
-from history.support import DAY_S, HOUR_S, JOB_SCHEMA_SQL, MachineClocks, check_later_edit_wins, commit_edits, run_sync
+from history.support import DAY_S, check_later_edit_wins, create_fleet_with_fast_edit, run_sync
 
 
 def repair_under_fast_clock(fleet: Fleet, is_control: bool) -> None:
-    clocks = MachineClocks(fleet)
-    fleet.start_headquarters(JOB_SCHEMA_SQL)
-    fleet.add_devices("a", "b")
-    fleet.sync_all()
-    clocks.set_clock_error("b", 2 * HOUR_S)
-    commit_edits(clocks, "a")
+    clocks = create_fleet_with_fast_edit(fleet)
     for (name,) in fleet.query_rows("b", "SELECT name FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = 'job'"):
         clocks.execute_sql("b", f'DROP TRIGGER "{name}"')
     fleet.run_command("repair", "b", expected_code=3)

@@ -10,16 +10,11 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, run_scenario
-from history.support import DAY_S, HOUR_S, JOB_SCHEMA_SQL, MachineClocks, check_later_edit_wins, commit_edits, run_sync
+from history.support import DAY_S, check_later_edit_wins, create_fleet_with_fast_edit, run_sync
 
 
 def restore_after_refusal(fleet: Fleet, is_control: bool) -> None:
-    clocks = MachineClocks(fleet)
-    fleet.start_headquarters(JOB_SCHEMA_SQL)
-    fleet.add_devices("a", "b")
-    fleet.sync_all()
-    clocks.set_clock_error("b", 2 * HOUR_S)
-    commit_edits(clocks, "a")
+    clocks = create_fleet_with_fast_edit(fleet)
     fleet.run_command("backup", "b", fleet.root / "b.backup")
     if is_control:
         clocks.execute_sql("b", "UPDATE job SET note = 'unrelated' WHERE id = 2")

@@ -309,6 +309,17 @@ def refuse_rebooted_device(fleet: Fleet) -> MachineClocks:
     return clocks
 
 
+def create_fleet_with_fast_edit(fleet: Fleet) -> MachineClocks:
+    """Device b commits the earlier of two conflicting edits while its clock is two hours fast."""
+    clocks = MachineClocks(fleet)
+    fleet.start_headquarters(JOB_SCHEMA_SQL)
+    fleet.add_devices("a", "b")
+    fleet.sync_all()
+    clocks.set_clock_error("b", 2 * HOUR_S)
+    commit_edits(clocks, "a")
+    return clocks
+
+
 def check_later_edit_wins(fleet: Fleet, author: str) -> None:
     fleet.sync_all()
     restampings = fleet.get_status(author)["restampings"]
