@@ -17,6 +17,7 @@ import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.schema.definition.SchemaObject;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -114,6 +116,9 @@ public final class EditExporter {
       boolean includesUnreplicated,
       PrintWriter output) {
     SealedBatches sealed = replaced.getSealedBatches();
+    LongPredicate hasOwnReceipt =
+        sequence ->
+            StreamIds.getDepotId(sealed.getReceiptStreamId(sequence)) == replaced.getSiteId();
     long replicatedSequence = sealed.getReplicatedSequence();
     long afterSequence =
         Math.min(
@@ -126,17 +131,14 @@ public final class EditExporter {
                             Integer.MAX_VALUE))
                     .stream()
                     .mapToLong(batch -> batch.header().sequence())
-                    .filter(
-                        sequence ->
-                            isRejected || sealed.hasReceiptFrom(sequence, replaced.getSiteId()))
+                    .filter(sequence -> isRejected || hasOwnReceipt.test(sequence))
                     .map(sequence -> sequence - 1)
                     .min()
                     .orElse(Long.MAX_VALUE));
     return exportBatchesAndOutbox(
         replaced,
         consumer -> sealed.forEachUnconfirmedBatch(afterSequence, consumer),
-        batch ->
-            !isRejected && sealed.hasReceiptFrom(batch.header().sequence(), replaced.getSiteId()),
+        batch -> !isRejected && hasOwnReceipt.test(batch.header().sequence()),
         output);
   }
 

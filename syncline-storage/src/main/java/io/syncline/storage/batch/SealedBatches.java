@@ -3,7 +3,6 @@ package io.syncline.storage.batch;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
-import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
@@ -126,12 +125,10 @@ public final class SealedBatches {
                 lastSequence));
   }
 
-  /** Returns whether the receipt of the batch at {@code sequence} is from {@code depotId}. */
-  public boolean hasReceiptFrom(long sequence, int depotId) {
-    long streamId =
-        database.queryLong(
-            "SELECT receipt_stream FROM _syncline_sealed WHERE sequence = ?", sequence);
-    return StreamIds.getDepotId(streamId) == depotId;
+  /** Returns the stream in the receipt of the batch at {@code sequence}. */
+  public long getReceiptStreamId(long sequence) {
+    return database.queryLong(
+        "SELECT receipt_stream FROM _syncline_sealed WHERE sequence = ?", sequence);
   }
 
   /** Returns the sequence up to which several depots are known to hold the batches. */

@@ -1,5 +1,6 @@
 package io.syncline.storage.outbox;
 
+import io.syncline.core.codec.Hash;
 import io.syncline.core.value.Value;
 import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
@@ -10,14 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** What one row holds if exactly the writes with an end record took place. */
 final class ExpectedRow {
-  private final Map<Integer, Value> knownValues = new HashMap<>();
+  private static final int MAX_RETAINED_VALUE_BYTES = 64;
+
+  private final Map<Integer, Fingerprint> knownValues = new HashMap<>();
 
   /** Values that unfinished updates tried to write. Each differed from the value at that time. */
-  private final Map<Integer, Set<Value>> attemptedValues = new HashMap<>();
+  private final Map<Integer, Set<Fingerprint>> attemptedValues = new HashMap<>();
 
   /** Columns in which a later write found the value of an unfinished update. */
   private final Set<Integer> missedColumnIds = new HashSet<>();
@@ -25,12 +27,26 @@ final class ExpectedRow {
   /** By column id, its latest updates that ended without recording the new value, oldest first. */
   private final Map<Integer, List<UnrecordedCell>> unrecordedCells = new HashMap<>();
 
-  private @Nullable CapturedWrite openStart;
+  /** By column id, the prior cells of the previous write if it started an update. */
+  private final Map<Integer, UnrecordedCell> openCells = new HashMap<>();
+
   private boolean isStarted;
   private boolean exists;
   private boolean hasMissedDelete;
 
-  private record UnrecordedCell(long startSequence, Value priorValue) {}
+  private record UnrecordedCell(long startSequence, Fingerprint priorValue) {}
+
+  /** Equal for equal values. It has only the hash of a long value, which bounds memory. */
+  private record Fingerprint(Class<? extends Value> type, Object content) {
+    static Fingerprint of(ColumnValue cell) {
+      Value value = cell.value();
+      return new Fingerprint(
+          value.getClass(),
+          value instanceof Value.BytesValue bytes && bytes.getByteCount() > MAX_RETAINED_VALUE_BYTES
+              ? Hash.compute(bytes.getBytes())
+              : value);
+    }
+  }
 
   /** Takes the row's starts and ends in sequence order. */
   void applyWrite(CapturedWrite write) {
@@ -53,26 +69,30 @@ final class ExpectedRow {
       exists = true;
       hasMissedDelete = true;
     }
-    write.values().forEach(value -> knownValues.put(value.columnId(), value.value()));
+    write.values().forEach(value -> knownValues.put(value.columnId(), Fingerprint.of(value)));
   }
 
   private void trackUnrecordedCells(CapturedWrite write) {
     write.values().forEach(value -> unrecordedCells.remove(value.columnId()));
-    CapturedWrite start = openStart;
-    openStart = write.kind() == RecordKind.UPDATE_START ? write : null;
-    if (write.kind() == RecordKind.UPDATE_END && start != null && start.priorValues() != null) {
-      for (ColumnValue prior : start.priorValues()) {
-        unrecordedCells
-            .computeIfAbsent(prior.columnId(), id -> new ArrayList<>())
-            .add(new UnrecordedCell(start.sequence(), prior.value()));
+    if (write.kind() == RecordKind.UPDATE_END) {
+      openCells.forEach(
+          (columnId, cell) ->
+              unrecordedCells.computeIfAbsent(columnId, id -> new ArrayList<>()).add(cell));
+    }
+    openCells.clear();
+    if (write.kind() == RecordKind.UPDATE_START && write.priorValues() != null) {
+      for (ColumnValue prior : write.priorValues()) {
+        openCells.put(
+            prior.columnId(), new UnrecordedCell(write.sequence(), Fingerprint.of(prior)));
       }
     }
   }
 
   /** Returns the sequence of the start of the finished update that wrote {@code stored}. */
   Optional<Long> findWritingUpdate(ColumnValue stored) {
+    Fingerprint storedValue = Fingerprint.of(stored);
     return unrecordedCells.getOrDefault(stored.columnId(), List.of()).stream()
-        .filter(cell -> !cell.priorValue.equals(stored.value()))
+        .filter(cell -> !cell.priorValue.equals(storedValue))
         .map(UnrecordedCell::startSequence)
         .max(Long::compare);
   }
@@ -83,12 +103,14 @@ final class ExpectedRow {
         if (isAttempted(prior) && !knownValues.containsKey(prior.columnId())) {
           missedColumnIds.add(prior.columnId());
         } else if (!missedColumnIds.contains(prior.columnId())) {
-          knownValues.putIfAbsent(prior.columnId(), prior.value());
+          knownValues.putIfAbsent(prior.columnId(), Fingerprint.of(prior));
         }
       }
     }
     for (ColumnValue value : start.values()) {
-      attemptedValues.computeIfAbsent(value.columnId(), id -> new HashSet<>()).add(value.value());
+      attemptedValues
+          .computeIfAbsent(value.columnId(), id -> new HashSet<>())
+          .add(Fingerprint.of(value));
     }
   }
 
@@ -107,12 +129,12 @@ final class ExpectedRow {
         .filter(
             stored ->
                 knownValues.containsKey(stored.columnId())
-                    ? !stored.value().equals(knownValues.get(stored.columnId()))
+                    ? !Fingerprint.of(stored).equals(knownValues.get(stored.columnId()))
                     : isAttempted(stored) || missedColumnIds.contains(stored.columnId()))
         .toList();
   }
 
   private boolean isAttempted(ColumnValue value) {
-    return attemptedValues.getOrDefault(value.columnId(), Set.of()).contains(value.value());
+    return attemptedValues.getOrDefault(value.columnId(), Set.of()).contains(Fingerprint.of(value));
   }
 }

@@ -19,13 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes outbox rows into the starts and ends of writes, in sequence order. */
 final class WriteReader implements AutoCloseable {
+  /** Open updates beyond this total size of values read them again at their end. */
+  private static final long MAX_RETAINED_BYTES = 16 << 20;
+
+  private static final int CELL_OVERHEAD_BYTES = 64;
+
+  private final Database database;
   private final RecordCursor records;
   private final Catalog catalog;
   private final CommitPoints.Cursor commitPoints;
   private final Map<Long, List<Column>> cellColumnsByTableAndVersion = new HashMap<>();
 
   /** Updates of the current statement that have not ended, outermost first. */
-  private final List<CapturedWrite> openUpdates = new ArrayList<>();
+  private final List<OpenUpdate> openUpdates = new ArrayList<>();
 
   private final TextKeys textKeys = new TextKeys();
   private @Nullable CapturedWrite previousStart;
@@ -35,6 +41,20 @@ final class WriteReader implements AutoCloseable {
   private int lastKeyTableId;
   private List<Value> lastKeyValues = List.of();
   private RowKey lastKey = RowKey.MINIMUM;
+
+  /**
+   * The start of an update. It never ends if SQLite skips its row.
+   *
+   * @param cellSequence that of its first cell's outbox row
+   * @param values null if they are not retained
+   * @param totalByteCount the size of the values of this and all earlier open updates
+   */
+  private record OpenUpdate(
+      int tableId,
+      RowKey key,
+      long cellSequence,
+      @Nullable List<ColumnValue> values,
+      long totalByteCount) {}
 
   /** Reads to the end of the outbox. */
   WriteReader(Database database, Catalog catalog, long afterSequence) {
@@ -52,6 +72,7 @@ final class WriteReader implements AutoCloseable {
       long afterSequence,
       long maxSequence,
       CommitPoints.Cursor commitPoints) {
+    this.database = database;
     this.catalog = catalog;
     this.commitPoints = commitPoints;
     records = new RecordCursor(database, afterSequence, maxSequence);
@@ -94,6 +115,7 @@ final class WriteReader implements AutoCloseable {
     }
     List<Value> keyValues = readKey(table);
     finishRecord();
+    long cellSequence = records.getSequence();
     List<ColumnValue> values = List.of();
     List<ColumnValue> priorValues = null;
     if (kind == RecordKind.UPDATE_START) {
@@ -112,7 +134,7 @@ final class WriteReader implements AutoCloseable {
     CapturedWrite start =
         new CapturedWrite(kind, lastSequence, wallMillis, table, key, values, priorValues);
     if (kind == RecordKind.UPDATE_START) {
-      openUpdates.add(start);
+      openUpdate(start, cellSequence);
     }
     return start;
   }
@@ -126,6 +148,7 @@ final class WriteReader implements AutoCloseable {
     if (deleteStart == null || !(isAt(RecordKind.CELL) || isAt(RecordKind.PRIOR_CELL))) {
       return null;
     }
+    long cellSequence = records.getSequence();
     List<ColumnValue> values = new ArrayList<>();
     List<ColumnValue> priorValues = new ArrayList<>();
     readUpdatedCells(values, priorValues);
@@ -138,8 +161,36 @@ final class WriteReader implements AutoCloseable {
             deleteStart.key(),
             values,
             priorValues);
-    openUpdates.add(start);
+    openUpdate(start, cellSequence);
     return start;
+  }
+
+  private void openUpdate(CapturedWrite start, long cellSequence) {
+    long byteCount =
+        openUpdates.isEmpty() ? 0 : openUpdates.get(openUpdates.size() - 1).totalByteCount();
+    boolean isRetained = byteCount < MAX_RETAINED_BYTES || start.values().isEmpty();
+    for (ColumnValue cell : start.values()) {
+      byteCount += CELL_OVERHEAD_BYTES + cell.value().getByteCount();
+    }
+    openUpdates.add(
+        new OpenUpdate(
+            start.table().getId(),
+            start.key(),
+            cellSequence,
+            isRetained ? start.values() : null,
+            byteCount));
+  }
+
+  private List<ColumnValue> rereadUpdatedCells(long cellSequence) {
+    try (WriteReader reader =
+        new WriteReader(database, catalog, cellSequence - 1, Long.MAX_VALUE, commitPoints)) {
+      if (reader.records.getSequence() != cellSequence) {
+        throw new IllegalStateException("the outbox lacks cellSequence=" + cellSequence);
+      }
+      List<ColumnValue> values = new ArrayList<>();
+      reader.readUpdatedCells(values, new ArrayList<>());
+      return values;
+    }
   }
 
   private void readUpdatedCells(List<ColumnValue> values, List<ColumnValue> priorValues) {
@@ -195,12 +246,13 @@ final class WriteReader implements AutoCloseable {
   /** Returns the cells of the row's innermost open update. Updates nested in it never end. */
   private List<ColumnValue> closeUpdate(Table table, RowKey key) {
     for (int index = openUpdates.size() - 1; index >= 0; index--) {
-      CapturedWrite start = openUpdates.get(index);
-      if (start.table().getId() == table.getId() && start.key().equals(key)) {
+      OpenUpdate start = openUpdates.get(index);
+      if (start.tableId() == table.getId() && start.key().equals(key)) {
         while (openUpdates.size() > index) {
           openUpdates.remove(openUpdates.size() - 1);
         }
-        return start.values();
+        List<ColumnValue> values = start.values();
+        return values != null ? values : rereadUpdatedCells(start.cellSequence());
       }
     }
     return List.of();
