@@ -28,8 +28,9 @@ public final class ChangeSet {
    * Returns the distinct primary keys in {@code tableName}, each as its Long, Double, String or
    * byte[] values in key order. Empty if there are more than {@value MergeResult#MAX_KEY_COUNT}, if
    * they take the keys of all tables beyond 16 MiB, after a snapshot, a migration or a failed
-   * merge, and if a key column has no type or a collation other than BINARY; reload the table then.
-   * As in SQL, the letter case of {@code tableName} is ignored.
+   * merge, if a rebuild has moved a column within the primary key, and if a key column has no type
+   * or a collation other than BINARY; reload the table then. As in SQL, the letter case of {@code
+   * tableName} is ignored.
    */
   public Optional<List<List<Object>>> findKeys(String tableName) {
     String storedName =
