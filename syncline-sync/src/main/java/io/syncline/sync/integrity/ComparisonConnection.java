@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A site's connection to one depot for a comparison. One request is in flight at a time. */
 final class ComparisonConnection implements Link.Listener {
   private static final int MAX_SILENT_HEARTBEAT_COUNT = 4;
+  private static final int MAX_SILENT_MERGE_HEARTBEAT_COUNT = 15;
   private static final int MAX_WAITING_HEARTBEAT_COUNT = 120;
   private static final int MAX_RETRY_COUNT = 10;
   private static final int MIN_FRAGMENT_PROTOCOL_VERSION = 3;
@@ -51,7 +52,9 @@ final class ComparisonConnection implements Link.Listener {
         new PeriodicTask(
             services.getEnvironment().getEventLoop(),
             services.getSettings().heartbeatMillis(),
-            () -> link.runHeartbeat(MAX_SILENT_HEARTBEAT_COUNT));
+            () ->
+                link.runHeartbeat(
+                    awaitsMerge ? MAX_SILENT_MERGE_HEARTBEAT_COUNT : MAX_SILENT_HEARTBEAT_COUNT));
     handshake = outbound.getResult().thenRun(() -> link.setListener(this));
   }
 
