@@ -49,6 +49,13 @@ class BenchCommandTest {
   }
 
   @Test
+  void growthAppliesEveryBatch() {
+    assertThat(findLastLine(runTinyBenchmark("growth", "--days", "21")))
+        .startsWith("growth contents=ok ")
+        .containsPattern(" late_edits=[1-9]");
+  }
+
+  @Test
   void replayAppliesTheHeldEdits() {
     CommandResult result =
         runCommand(

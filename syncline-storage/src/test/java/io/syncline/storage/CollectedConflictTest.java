@@ -125,17 +125,7 @@ class CollectedConflictTest {
     new Horizon(1, 3).storeHorizon(ana.getDatabase());
     Batch late = fleet.commitBatch(carl, "UPDATE job SET note = 'late' WHERE id = 2");
     List.of(depot, ana).forEach(replica -> mergeBatches(replica, late));
-    HistoryRestoration restoration =
-        new HistoryRestoration(ana.getDatabase(), ana.getSchema(), ana.getOutbox());
-    assertThat(restoration.isNeeded()).isTrue();
-
-    byte[] reply;
-    do {
-      reply =
-          HistoryQuery.answerQuery(
-              restoration.createQuery(), depot.getDatabase(), depot.getSchema(), depot.getOutbox());
-    } while (restoration.acceptReply(reply) == HistoryRestoration.Outcome.INCOMPLETE);
-    ana.replayBatches();
+    restoreClocksAndReplay(depot);
 
     assertThat(queryRows(ana, "SELECT note FROM job WHERE id = 2")).containsExactly("'LATE'");
     assertThat(listKinds()).containsExactly("'overwritten'");
@@ -414,6 +404,21 @@ class CollectedConflictTest {
   }
 
   @Test
+  void listsConcurrentCloneInsertAfterPruning() {
+    mergeCloneInsertAfterPruning(false);
+
+    assertThat(listLostStates()).containsExactly("'lost','duplicate_key'");
+  }
+
+  @Test
+  @ExpectedFailure("conf56")
+  void omitsCloneInsertThatAPrunedBatchFolded() {
+    mergeCloneInsertAfterPruning(true);
+
+    assertThat(listLostStates()).isEmpty();
+  }
+
+  @Test
   @ExpectedFailure("conf40")
   void listsCollectedInsertThatACloneOverwroteInASnapshot() {
     Path snapshotFile = directory.resolve("clone-snapshot.db");
@@ -453,6 +458,53 @@ class CollectedConflictTest {
 
     assertThat(queryRows(ana, "SELECT state FROM job WHERE id = 2")).containsExactly("'cloned'");
     assertThat(queryRows(ana, "SELECT site_row FROM syncline_differences")).isEmpty();
+  }
+
+  private void restoreClocksAndReplay(Replica depot) {
+    HistoryRestoration restoration =
+        new HistoryRestoration(ana.getDatabase(), ana.getSchema(), ana.getOutbox());
+    assertThat(restoration.isNeeded()).isTrue();
+
+    byte[] reply;
+    do {
+      reply =
+          HistoryQuery.answerQuery(
+              restoration.createQuery(), depot.getDatabase(), depot.getSchema(), depot.getOutbox());
+    } while (restoration.acceptReply(reply) == HistoryRestoration.Outcome.INCOMPLETE);
+    ana.replayBatches();
+  }
+
+  /**
+   * Ana inserts and updates row 5, and prunes that batch before a copy's INSERT of row 5 arrives.
+   */
+  private void mergeCloneInsertAfterPruning(boolean isSameInsert) {
+    Path copyFile = directory.resolve("copy.db");
+    String insertSql = "INSERT INTO job VALUES (5, 'inserted')";
+    mergeBatches(ben, sealBatch(ana));
+    if (isSameInsert) {
+      fleet.executeSql(ana, insertSql);
+    }
+    DatabaseFiles.copyPages(ana.getDatabase(), copyFile);
+    try (Replica copy = Replica.open(copyFile, fleet)) {
+      if (!isSameInsert) {
+        fleet.executeSql(ana, insertSql);
+        fleet.executeSql(copy, "INSERT INTO job VALUES (5, 'lost')");
+      }
+      mergeBatches(ben, fleet.commitBatch(ana, "UPDATE job SET state = 'updated' WHERE id = 5"));
+      collectClocksAfter(ana, 36);
+      if (!isSameInsert) { // Ana then restores the row's clock from Ben, with the time of the
+        // copy's INSERT.
+        Path snapshotFile = directory.resolve("collected.db");
+        Replica depot = fleet.joinFrom(ben);
+        collectClocksAfter(depot, 0);
+        depot.writeSnapshot(snapshotFile);
+        ana.rebuildFromSnapshot(snapshotFile, () -> {});
+      }
+      ana.getDatabase().execute("DELETE FROM _syncline_sealed");
+      Batch lateBatch = sealBatch(copy);
+      List.of(ben, ana).forEach(replica -> mergeBatches(replica, lateBatch));
+    }
+    restoreClocksAndReplay(ben);
   }
 
   private void checkCloneOverwrite(Consumer<Replica> delivery) {

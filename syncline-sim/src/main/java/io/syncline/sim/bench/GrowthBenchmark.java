@@ -118,6 +118,7 @@ public final class GrowthBenchmark extends BenchmarkCommand implements Clock {
             .forEach(site -> site.mergeBatches(batches, site.replica));
         laptop.mergeBatches(batches, depot.replica);
         if (isReturnDay) {
+          generator.recordAbsentAuthorSync(epochMillis);
           depot.replica.writeSnapshot(directory.resolve("snapshot.db"));
           absentLaptop.replica.mergeSnapshot(directory.resolve("snapshot.db"));
           absentLaptop.collectClocks();

@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
@@ -81,6 +82,11 @@ final class GrowthSite implements AutoCloseable, TransactionScheduler {
     boolean hasProgress = true;
     while (hasProgress) {
       hasProgress = replica.replayBatches().hasProgress();
+    }
+    long heldEditCount = new HeldBatches(maintenance).getEditCount();
+    if (heldEditCount != 0) {
+      throw new SynclineException(
+          "batches remain held after the replay: heldEditCount=" + heldEditCount);
     }
     collectClocks();
   }

@@ -26,10 +26,15 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates a fleet's edits day after day at a constant row count: 5% are deletes, 5% are inserts,
  * and the updates choose their rows as in {@link EditGenerator}. All are on schema version 1.
+ *
+ * <p>An author sees another's edit only after both have synced. Otherwise batches would depend on
+ * each other in cycles, which no fleet can produce. Every author syncs at the end of each day,
+ * except {@link #FIRST_SITE_ID}, which syncs at {@link #recordAbsentAuthorSync}.
  */
 public final class ChurnGenerator {
   /** Each stands for 2% of the fleet. */
@@ -47,17 +52,22 @@ public final class ChurnGenerator {
   private final SplittableRandom random;
   private final List<TableState> tables = new ArrayList<>();
   private final ChainHead[] heads = new ChainHead[AUTHOR_COUNT];
+  private long dayStartMillis;
+  private long absentAuthorSyncMillis;
+
+  /** A cell's writes, latest first, down to one that every author has received. */
+  private record CellWrite(Timestamp time, @Nullable CellWrite previous) {}
 
   /** The current row of one index, with the timestamps from which its replaced times follow. */
   private static final class LiveRow {
     long rowIndex;
     Timestamp insertTime = Timestamp.ZERO;
-    final Timestamp[] cellTimes;
+    final CellWrite[] cellWrites;
 
     LiveRow(long rowIndex, int columnCount) {
       this.rowIndex = rowIndex;
-      cellTimes = new Timestamp[columnCount];
-      Arrays.fill(cellTimes, Timestamp.ZERO);
+      cellWrites = new CellWrite[columnCount];
+      Arrays.fill(cellWrites, new CellWrite(Timestamp.ZERO, null));
     }
   }
 
@@ -75,6 +85,7 @@ public final class ChurnGenerator {
 
   /** Returns at most one batch per author, and runs the same edits as SQL on {@code plain}. */
   public List<Batch> generateDay(long startMillis, double editsPerRow, Database plain) {
+    dayStartMillis = startMillis;
     List<ByteArrayOutputStream> bodies =
         Stream.generate(ByteArrayOutputStream::new).limit(AUTHOR_COUNT).toList();
     Map<Integer, BatchBuilder> builders = new TreeMap<>();
@@ -109,6 +120,27 @@ public final class ChurnGenerator {
     return batches;
   }
 
+  /** Records that {@link #FIRST_SITE_ID} has exchanged all edits before {@code epochMillis}. */
+  public void recordAbsentAuthorSync(long epochMillis) {
+    absentAuthorSyncMillis = epochMillis;
+  }
+
+  private boolean isWriteVisible(Timestamp writeTime, int siteId) {
+    boolean involvesAbsentAuthor = siteId == FIRST_SITE_ID || writeTime.siteId() == FIRST_SITE_ID;
+    return writeTime.siteId() == siteId
+        || writeTime.equals(Timestamp.ZERO)
+        || writeTime.getEpochMillis()
+            < (involvesAbsentAuthor ? absentAuthorSyncMillis : dayStartMillis);
+  }
+
+  private Timestamp findVisibleTime(CellWrite latestWrite, int siteId) {
+    CellWrite write = latestWrite;
+    while (write.previous != null && !isWriteVisible(write.time, siteId)) {
+      write = write.previous;
+    }
+    return write.time;
+  }
+
   private final class TableState {
     private final TableSpec spec;
     private final Table table;
@@ -139,8 +171,16 @@ public final class ChurnGenerator {
         long clock =
             Timestamp.toClock(startMillis + DAY_MILLIS * editIndex / editCount)
                 + random.nextInt(EditMix.REFERENCE.maxTransactionSize() / 2);
-        if (random.nextDouble() < REPLACEMENT_PROBABILITY) {
-          LiveRow row = rows.get(random.nextInt(rows.size()));
+        boolean isReplacement = random.nextDouble() < REPLACEMENT_PROBABILITY;
+        int index =
+            findVisibleIndex(
+                isReplacement ? random.nextInt(rows.size()) : chooseUpdatedIndex(),
+                author.siteId());
+        if (index < 0) {
+          continue;
+        }
+        LiveRow row = rows.get(index);
+        if (isReplacement) {
           addEdit(
               new Edit(author, clock, Edit.Kind.DELETE, spec, row.rowIndex, 0, 0, false),
               row,
@@ -159,9 +199,7 @@ public final class ChurnGenerator {
               consumer);
           editIndex++;
         } else {
-          int index = chooseUpdatedIndex();
           workingSet[editIndex % WORKING_SET_SIZE] = index;
-          LiveRow row = rows.get(index);
           addEdit(
               new Edit(
                   author,
@@ -176,6 +214,18 @@ public final class ChurnGenerator {
               consumer);
         }
       }
+    }
+
+    /**
+     * Returns the first index from {@code startIndex}, wrapping around, of a row that {@code
+     * siteId} has, or -1.
+     */
+    private int findVisibleIndex(int startIndex, int siteId) {
+      return IntStream.range(startIndex, startIndex + rows.size())
+          .map(index -> index % rows.size())
+          .filter(index -> isWriteVisible(rows.get(index).insertTime, siteId))
+          .findFirst()
+          .orElse(-1);
     }
 
     private int chooseUpdatedIndex() {
@@ -203,13 +253,19 @@ public final class ChurnGenerator {
       boolean isInsert = edit.kind() == Edit.Kind.INSERT;
       List<Cell> cells = new ArrayList<>();
       for (int index : TableSpec.listColumnIndexes(edit.columnMask())) {
+        CellWrite previous = row.cellWrites[index];
         cells.add(
             new Cell(
                 getColumnId(index),
                 time,
                 edit.generateValue(index),
-                isInsert ? ReplacedTime.NO_ROW : getReplacedTime(row.cellTimes[index], time)));
-        row.cellTimes[index] = time;
+                isInsert
+                    ? ReplacedTime.NO_ROW
+                    : getReplacedTime(findVisibleTime(previous, time.siteId()), time)));
+        if (previous.time.getEpochMillis() < absentAuthorSyncMillis) {
+          previous = new CellWrite(previous.time, null);
+        }
+        row.cellWrites[index] = new CellWrite(time, isInsert ? null : previous);
       }
       if (edit.kind() == Edit.Kind.DELETE) {
         consumer.accept(edit, RowState.ofDelete(key, time).withDeletedRow(describeRow(row, time)));
@@ -236,7 +292,9 @@ public final class ChurnGenerator {
               .mapToObj(
                   index ->
                       new DeletedRow.ColumnTime(
-                          getColumnId(index), getReplacedTime(row.cellTimes[index], time)))
+                          getColumnId(index),
+                          getReplacedTime(
+                              findVisibleTime(row.cellWrites[index], time.siteId()), time)))
               .filter(column -> !column.time().equals(rowTime))
               .toList(),
           false);
