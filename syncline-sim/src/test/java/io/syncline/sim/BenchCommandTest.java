@@ -38,6 +38,7 @@ class BenchCommandTest {
   @ValueSource(
       strings = {
         "reconnect --backlog small_batches --profile wide --page-size 1024 --no-warm-up",
+        "reconnect --aged-edits 20000 --variants cold --no-warm-up",
         "catch-up --writers 25",
         "connections --devices 20",
         "latency",

@@ -100,16 +100,19 @@ record Fixture(
                 FleetBuilder.listSiteIds(writers));
       }
       DurableFiles.deleteRecursively(fleet.getSite().getSnapshotDirectory());
+      // The sync command compares row clocks, and exits with 1 if only the laptop has these.
+      for (String siteName : List.of(DEPOT, LAPTOP)) {
+        ReplicaAging.ageReplica(
+            workload,
+            FleetBuilder.getDatabaseFile(directory.resolve(siteName)),
+            configuration.agedEditCount(),
+            FleetBuilder.SETUP_CLOCK);
+      }
       fleet.publishMigrations(Workload.LATEST_VERSION);
     }
     // A depot that has run all week has no comparison of its contents overdue.
     Files.deleteIfExists(directory.resolve(DEPOT).resolve("comparison"));
     fixture.loadBacklog(workload, directory.resolve(DEPOT));
-    ReplicaAging.ageReplica(
-        workload,
-        FleetBuilder.getDatabaseFile(directory.resolve(LAPTOP)),
-        configuration.agedEditCount(),
-        FleetBuilder.SETUP_CLOCK);
     Path plainFile = FleetBuilder.getDatabaseFile(Files.createDirectory(directory.resolve(PLAIN)));
     BaseDatabase.runMigrations(workload, Files.copy(baseFile, plainFile), Workload.LAPTOP_VERSION);
     for (Path file : List.of(plainFile, FleetBuilder.getDatabaseFile(directory.resolve(LAPTOP)))) {
