@@ -17,6 +17,7 @@ from typed_load import TYPED_TABLES, build_row_id, decode_value, invert_cell, is
 NOTIFICATION_TIMEOUT_S = 20
 NEVER = float("-inf")
 BASE_TIME = -1e12
+ROW_CLOCK_WAIT = re.compile(r"migration \S+ (waits for|needs) row clocks that this site has collected")
 
 
 class RowModel:
@@ -37,7 +38,8 @@ class RowModel:
 
 
 class Checker:
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, allows_hidden_correction: bool = False) -> None:
+        self.allows_hidden_correction = allows_hidden_correction
         self.root, self.plan = root, json.loads((root / "plan.json").read_text())
         self.versions = self.plan["versions"]
         self.events = self.load_records(root / "events.jsonl")
@@ -100,8 +102,8 @@ class Checker:
         return advance_time - 1
 
     def find_hidden_correction(self, transaction: dict) -> float | None:
-        """If a suspension hid the correction of a fast clock, edits until the next complete round may move back
-        (CLOCK-2). Return that suspension's time, or None if the site's readings locate the correction."""
+        """If a suspension hid the correction of a fast clock, edits move back until the site's next Syncline command
+        or suspension (clock31). Return the first suspension's time, or None if `transaction` is outside that span."""
         time, site = transaction["edit_time"], transaction["site"]
         clock_events = [event for event in self.find_events("clock", site) if event["time"] < time]
         if len(clock_events) < 2:
@@ -109,7 +111,8 @@ class Checker:
         error, correction = clock_events[-2:]
         rounds = self.find_events("round", site)
         if error["skew_s"] <= 0 or any(
-            event["code"] in (0, 5) and correction["time"] < event["start"] and event["time"] < time for event in rounds
+            correction["time"] < event["time"] and event["start"] < time
+            for event in rounds + self.find_events("command_exit", site)
         ):
             return None
         site_transactions = [other for other in self.transactions.values() if other["site"] == site]
@@ -125,6 +128,8 @@ class Checker:
         first_correct_time = min(
             other["edit_time"] for other in site_transactions if other["edit_time"] > correction["time"]
         )
+        if any(first_correct_time < event["time"] < time for event in self.find_events("advance")):
+            return None
         advance_times = [
             event["time"]
             for event in self.find_events("advance")
@@ -168,7 +173,9 @@ class Checker:
             skew_s = transaction["skew_s"]
             if abs(skew_s) > 2:  # The documented tolerance of a restamped edit. An edit in doubt can keep a slow time.
                 low, high = low - 10 + min(skew_s, 0), high + (skew_s + 1 if 0 < skew_s <= 300 else 3)
-            elif start_time := self.find_doubt_start(transaction) or self.find_hidden_correction(transaction):
+            elif start_time := self.find_doubt_start(transaction) or (
+                self.allows_hidden_correction and self.find_hidden_correction(transaction)
+            ):
                 low = start_time
             for author, (_, maximum) in transaction["seen"].items():
                 high = max(high, self.transactions.get((author, maximum), {}).get("high", NEVER) + 1e-5)
@@ -310,6 +317,7 @@ class Checker:
         reset_times = [event["time"] for event in self.find_events("reset", site)]
         parents = {event["author"]: event["parent"] for event in self.find_events("incarnation")}
         revocation_time = min([event["time"] for event in self.find_events("revoke_depot")], default=float("inf"))
+        final_version = next((read["version"] for read in reversed(self.histories[site]) if read["kind"] == "read"), 0)
         for read in self.histories[site]:
             if read["kind"] == "start":
                 touched, rows, author = set(rows) | set(models), {}, read["author"]
@@ -320,7 +328,10 @@ class Checker:
             time, ledger = read["time"], read["ledger"]
             self.counts["reads"] += 1
             for rule, text in read["anomalies"]:
-                self.add_violation(rule, (site, text[:8]), time, f"{site}: {text}")
+                if rule == "MIGRATION_FAILURE" and ROW_CLOCK_WAIT.match(text) and read["version"] < final_version:
+                    self.counts["row_clock_wait_reads"] += 1
+                else:
+                    self.add_violation(rule, (site, text[:8]), time, f"{site}: {text}")
             if ledger.get(author, [0, 0])[1] < confirmed.get(author, 0):
                 self.add_violation(
                     "READ_YOUR_WRITES",
@@ -792,7 +803,7 @@ class Checker:
                             f"{site} {row_id} {identity} = {edit['value']}",
                         )
 
-    def check_run(self) -> int:
+    def collect_violations(self) -> None:
         self.load_transactions()
         final_sites = self.get_final_sites()
         results = {site: self.check_reads(site) for site in self.histories}
@@ -836,6 +847,22 @@ class Checker:
                         self.check_dropped_values(site, final)
         for event in self.find_events("violation"):
             self.add_violation(event["rule"], event["time"], event["time"], event["text"])
+
+    def mark_hidden_corrections(self) -> None:
+        """Add the suffix `:clock31` to the violations that disappear with `allows_hidden_correction`."""
+        if not self.violations or not any(map(self.find_hidden_correction, self.transactions.values())):
+            return
+        relaxed_checker = Checker(self.root, allows_hidden_correction=True)
+        relaxed_checker.collect_violations()
+        violations = relaxed_checker.violations
+        for rule, entries in self.violations.items():
+            for key in entries.keys() - violations.get(rule, {}).keys():
+                violations[f"{rule}:clock31"][key] = entries[key]
+        self.violations = violations
+
+    def check_run(self) -> int:
+        self.collect_violations()
+        self.mark_hidden_corrections()
         self.counts["faults"] = len(self.find_events("fault"))
         self.counts["changed_row_downloads"] = len(self.find_events("changed_rows"))
         self.counts["migrations"] = len(self.find_events("migration"))
