@@ -31,6 +31,7 @@ final class ClockRestorer {
   private final Horizon horizon;
   private final Map<Integer, Long> appliedClocks;
   private final Set<Delete> heldDeletes;
+  private final int maxCollectedVersion;
 
   /** One DELETE of one row. */
   record Delete(int tableId, RowKey key, Timestamp time) {}
@@ -39,11 +40,17 @@ final class ClockRestorer {
    * Takes the greatest applied clock of each site.
    *
    * @param heldDeletes those of the batches that await the clocks
+   * @param maxCollectedVersion the greatest schema version that a collected write can have
    */
-  ClockRestorer(Horizon horizon, Map<Integer, Long> appliedClocks, Set<Delete> heldDeletes) {
+  ClockRestorer(
+      Horizon horizon,
+      Map<Integer, Long> appliedClocks,
+      Set<Delete> heldDeletes,
+      int maxCollectedVersion) {
     this.horizon = horizon;
     this.appliedClocks = appliedClocks;
     this.heldDeletes = heldDeletes;
+    this.maxCollectedVersion = maxCollectedVersion;
   }
 
   /** The cells of {@code local} have values. Those of {@code source} can have digests instead. */
@@ -171,6 +178,10 @@ final class ClockRestorer {
       return isShown && local != null ? source.withValue(local.value()) : source;
     } else if (!times.isVisible() || (isShown && local == null)) {
       return null;
+    } else if (column.derivation() != null
+        && column.addedVersion() > maxCollectedVersion
+        && source.timestamp().clock() >= horizon.clock()) {
+      return null; // The column has no collected write, and a bound would override its derivation.
     }
     // An expression needs some value for a hidden column, and the pending one is the best known.
     return new Cell(

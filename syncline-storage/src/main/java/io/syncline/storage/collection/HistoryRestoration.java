@@ -476,7 +476,11 @@ public final class HistoryRestoration {
 
     Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
     ClockRestorer restorer =
-        new ClockRestorer(Horizon.readHorizon(database), appliedClocks, heldDeletes.keySet());
+        new ClockRestorer(
+            Horizon.readHorizon(database),
+            appliedClocks,
+            heldDeletes.keySet(),
+            findMaxCollectedVersion());
     LateBatches batches = selection.batches;
     Catalog sourceCatalog =
         schema.findMigration(selection.sourceVersion).orElseThrow().getCatalog();
@@ -554,6 +558,20 @@ public final class HistoryRestoration {
           });
     }
     return updates.finishClocks();
+  }
+
+  /**
+   * Returns the horizon's schema version, or the last one published before its clock if greater.
+   */
+  private int findMaxCollectedVersion() {
+    Horizon horizon = Horizon.readHorizon(database);
+    int version = schema.getVersion();
+    while (version > horizon.schemaVersion()
+        && schema.findMigration(version).orElseThrow().getHeader().createdAtMillis()
+            > Timestamp.toEpochMillis(horizon.clock())) {
+      version--;
+    }
+    return version;
   }
 
   /** Returns a test for the writes that cannot be replayed along with the selected batches. */
