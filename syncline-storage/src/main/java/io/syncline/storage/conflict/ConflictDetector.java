@@ -55,6 +55,7 @@ public final class ConflictDetector {
 
   private RowKey storedKey = RowKey.MINIMUM;
   private @Nullable List<Value> storedValues;
+  private boolean hasMissingValue;
 
   /**
    * The site whose writes are examined, and the source of detection times.
@@ -333,7 +334,8 @@ public final class ConflictDetector {
       if (index >= knownCount
           && loss != null
           && loss.kind() == Conflict.Kind.UNDETERMINED
-          && loss.winnerTime() != null) {
+          && loss.winnerTime() != null
+          && (isSeal || !isFirstReception(rules, key, writes.get(index).cell()))) {
         // No site has seen an edit before its seal. A received one may be an old duplicate.
         boolean isDeleted = Objects.equals(loss.winnerTime(), merged.deleteTime());
         Conflict.Kind kind = isDeleted ? Conflict.Kind.DELETED : Conflict.Kind.OVERWRITTEN;
@@ -355,6 +357,15 @@ public final class ConflictDetector {
         storeConcurrentDelete(rules, merged, writes.get(index).cell());
       }
     }
+  }
+
+  /** Returns whether this file has certainly neither merged nor sealed its site's {@code write}. */
+  private boolean isFirstReception(ConflictRules rules, RowKey key, Cell write) {
+    Timestamp time = write.timestamp();
+    return !context.isSnapshot
+        && time.siteId() == context.siteId
+        && !sealedRows.mayBeApplied(time)
+        && !rules.hasFoldedSuccessor(write, sealedRows.listFoldedChanges(key, time));
   }
 
   private void storeConcurrentDelete(ConflictRules rules, RowState merged, Cell cell) {
@@ -513,7 +524,24 @@ public final class ConflictDetector {
     }
   }
 
-  /** Returns the value in {@code cell}, or else in the table, or else NULL. */
+  /** Returns whether NULL was used for a value that neither the table nor a sealed batch has. */
+  boolean hasMissingValue() {
+    return hasMissingValue;
+  }
+
+  /** The readable copy of a corrupt file can have the clock of {@code write} without its row. */
+  private Value findSealedValue(RowKey key, Cell write) {
+    for (RowState change : sealedRows.listChanges(key, write.timestamp())) {
+      Cell sealed = change.findCell(write.columnId());
+      if (sealed != null && sealed.timestamp().equals(write.timestamp())) {
+        return sealed.requireValue();
+      }
+    }
+    hasMissingValue = true;
+    return Value.NULL;
+  }
+
+  /** Returns the value in {@code cell}, or else in the table or a sealed batch, or else NULL. */
   private Value findValue(RowKey key, int columnId, @Nullable Cell cell) {
     if (cell != null && cell.value() != null) {
       return cell.value();
@@ -523,6 +551,12 @@ public final class ConflictDetector {
     if (!key.equals(storedKey)) {
       storedKey = key;
       storedValues = findStoredValues(key);
+    }
+    if (storedValues == null
+        && context.isSnapshot
+        && cell != null
+        && context.isOwnWrite(cell.timestamp())) {
+      return findSealedValue(key, cell);
     }
     int index =
         Collections.binarySearch(

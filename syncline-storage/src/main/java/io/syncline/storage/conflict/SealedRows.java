@@ -1,14 +1,20 @@
 package io.syncline.storage.conflict;
 
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up one table's rows in the site's retained batches, decoding each batch at most once. */
 final class SealedRows {
@@ -19,6 +25,7 @@ final class SealedRows {
   private final int tableId;
   private final Map<Long, Map<RowKey, List<RowState>>> rowsBySequence = new HashMap<>();
   private long heapBytes;
+  private @Nullable Set<Hash> sealedHashes;
 
   SealedRows(Database database, int tableId) {
     this.database = database;
@@ -43,6 +50,20 @@ final class SealedRows {
    */
   List<RowState> listFoldedChanges(RowKey key, Timestamp time) {
     return listChanges(key, DeliveryTimes.findSequence(database, time, true));
+  }
+
+  /** Returns whether an applied batch of any copy of this site can have a write at {@code time}. */
+  boolean mayBeApplied(Timestamp time) {
+    if (DeliveryTimes.findSequence(database, time) != 0) {
+      return true;
+    } else if (sealedHashes == null) {
+      sealedHashes =
+          new SealedBatches(database)
+              .listBatches(0, Integer.MAX_VALUE).stream()
+                  .map(Batch::hash)
+                  .collect(Collectors.toSet());
+    }
+    return new AppliedBatches(database).mayContainWrite(time, sealedHashes);
   }
 
   private Map<RowKey, List<RowState>> readRows(long sequence) {

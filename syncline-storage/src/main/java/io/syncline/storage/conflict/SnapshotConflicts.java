@@ -22,8 +22,11 @@ import java.util.function.Consumer;
 public final class SnapshotConflicts {
   private SnapshotConflicts() {}
 
-  /** Only reads {@code database}, which the load has not changed, and writes to {@code writer}. */
-  public static void examineTable(
+  /**
+   * Only reads {@code database}, which the load has not changed, and writes to {@code writer}.
+   * Returns false if {@code database} lacks the value of an examined write.
+   */
+  public static boolean examineTable(
       Database database,
       Database snapshot,
       Table table,
@@ -69,6 +72,7 @@ public final class SnapshotConflicts {
                   clock, snapshotRows.loadValues(clock.key(), change), horizonClock, unsealedEdits);
             }
           });
+      return !detector.hasMissingValue();
     }
   }
 

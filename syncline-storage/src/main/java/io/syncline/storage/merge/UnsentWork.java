@@ -32,19 +32,24 @@ public final class UnsentWork {
   /**
    * Records what the edits saw in {@code previous}, which has the same schema version. Call it
    * before {@link #showEdits}. Also lists the site's writes that this replica has replaced.
+   *
+   * @return false if {@code previous} lacks the value of an examined write
    */
-  public void examineConflicts(Database previous, Table table) {
+  public boolean examineConflicts(Database previous, Table table) {
+    boolean[] hasAllValues = {true};
     runWithIndex(
         () -> {
           new DeliveryTimes(stores.database).recordSnapshot(Merger.readMaxClock(stores.database));
-          SnapshotConflicts.examineTable(
-              previous,
-              stores.database,
-              table,
-              stores.unsealedRows,
-              stores.getConflictContext(),
-              new SqlInternalRowWriter(stores.database));
+          hasAllValues[0] =
+              SnapshotConflicts.examineTable(
+                  previous,
+                  stores.database,
+                  table,
+                  stores.unsealedRows,
+                  stores.getConflictContext(),
+                  new SqlInternalRowWriter(stores.database));
         });
+    return hasAllValues[0];
   }
 
   /**

@@ -308,7 +308,10 @@ public final class ReplicaSalvage {
           || !SalvageReport.tryStep(
               () -> {
                 if (isTargetNewer) {
-                  work.examineConflicts(copy.getDatabase(), table);
+                  if (!work.examineConflicts(copy.getDatabase(), table)
+                      && copy.isAnyDamaged(table.getName())) {
+                    report.addLoss("the values of conflicts in table " + table.getName());
+                  }
                 } else {
                   work.examineAppendedEdits(previousWork, table, backupSequence);
                 }
