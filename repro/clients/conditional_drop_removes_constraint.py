@@ -15,7 +15,10 @@ CONTROL_SQL = "CREATE UNIQUE INDEX IF NOT EXISTS unique_tag_name ON tag(name);"
 
 def count_duplicates(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters("CREATE TABLE tag(id INTEGER PRIMARY KEY, name TEXT UNIQUE)")
-    fleet.publish_migration(CONTROL_SQL if is_control else "DROP INDEX IF EXISTS unique_tag_name;")
+    if is_control:
+        fleet.publish_migration(CONTROL_SQL)
+    else:
+        fleet.check_migration_refused("DROP INDEX IF EXISTS unique_tag_name;", "without IF EXISTS")
     fleet.execute_sql(HEADQUARTERS, "INSERT OR IGNORE INTO tag VALUES (1, 'a'), (2, 'a')")
     check_equal(fleet.query_rows(HEADQUARTERS, "SELECT count(*) FROM tag"), [(1,)], "row count of tag")
 

@@ -61,7 +61,7 @@ final class StatementRules {
     if (UniqueIndexes.collidesWithGeneratedIndex(draft.getDatabase(), statement)) {
       return refuseStatement(
           Text.format("the index of a UNIQUE constraint has the name %s", name),
-          "rename the new index");
+          "rename the new index; to remove the constraint, drop its index without IF EXISTS");
     }
     if (createsKeylessHistoryTable(statement)) {
       draft.markUnreplicated(name);

@@ -138,10 +138,12 @@ final class UniqueIndexes {
 
   /**
    * Returns whether IF NOT EXISTS skips {@code statement} because of a generated index with another
-   * definition.
+   * definition, or IF EXISTS finds a generated index, which plain SQLite lacks.
    */
   static boolean collidesWithGeneratedIndex(Database database, SqlStatement statement) {
-    if (!statement.containsSequence("CREATE", "UNIQUE", "INDEX", "IF", "NOT", "EXISTS")) {
+    boolean isDrop = statement.containsSequence("DROP", "INDEX", "IF", "EXISTS");
+    if (!isDrop
+        && !statement.containsSequence("CREATE", "UNIQUE", "INDEX", "IF", "NOT", "EXISTS")) {
       return false;
     }
     SchemaObject index =
@@ -153,7 +155,14 @@ final class UniqueIndexes {
     List<IndexColumn> columns = TableInfo.readIndexColumns(database, index.name());
     return index.name().equals(formatIndexName(index.tableName(), columns))
         && index.sql().endsWith(formatOnClause(index.tableName(), columns))
-        && !listDefinitionWords(index.parseSql()).containsAll(listDefinitionWords(statement));
+        && (isDrop || !hasSameDefinition(statement, index, columns));
+  }
+
+  private static boolean hasSameDefinition(
+      SqlStatement statement, SchemaObject index, List<IndexColumn> columns) {
+    List<String> words = listDefinitionWords(statement);
+    return listDefinitionWords(index.parseSql()).containsAll(words)
+        && columns.stream().allMatch(column -> words.contains(foldCase(column.name())));
   }
 
   private static List<String> listDefinitionWords(SqlStatement index) {
