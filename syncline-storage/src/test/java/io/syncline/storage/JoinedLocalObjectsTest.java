@@ -73,6 +73,33 @@ class JoinedLocalObjectsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO local_next SELECT category FROM outer_view WHERE id = NEW.id + 1",
+        "INSERT INTO local_request VALUES (NEW.id + 1)"
+      })
+  void findsRowsThroughViewOrNestedTrigger(String lookupSql) {
+    try (ReplicaFixture fleet = new ReplicaFixture(directory)) {
+      Replica author =
+          insertNodes(
+              fleet,
+              Text.format(
+                  """
+                  (id INTEGER PRIMARY KEY, parent_id, category);
+                  CREATE VIEW inner_view AS SELECT * FROM node;
+                  CREATE VIEW outer_view AS SELECT * FROM inner_view;
+                  CREATE TABLE local_next(category); CREATE TABLE local_request(id);
+                  CREATE TRIGGER local_nested AFTER INSERT ON local_request BEGIN
+                    INSERT INTO local_next SELECT category FROM node WHERE id = NEW.id; END;
+                  CREATE TRIGGER local_indirect AFTER INSERT ON node BEGIN %s; END""",
+                  lookupSql),
+              "(2, NULL, 7), (1, NULL, 8)");
+      assertThat(queryRows(fleet.joinFrom(author), "SELECT * FROM local_next"))
+          .containsExactly("7");
+    }
+  }
+
   private void compareJoinedRows(String definition, String valuesSql, String... tableNames) {
     try (ReplicaFixture fleet = new ReplicaFixture(directory)) {
       Replica author = insertNodes(fleet, definition, valuesSql);

@@ -59,7 +59,8 @@ public record ResidualEffects(
    *
    * @param isCleared whether it ran a DELETE without a condition, and left no row
    * @param counter the declared AUTOINCREMENT counter, or 0
-   * @param isCounterLowered whether {@code counter} was greater before the file
+   * @param isCounterLowered whether {@code counter} was greater before the file, or continues a
+   *     lowered one
    */
   public record KeyState(int tableId, boolean isCleared, long counter, boolean isCounterLowered) {}
 }

@@ -6,6 +6,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo;
 import io.syncline.storage.sqlite.Database;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -31,7 +32,8 @@ final class ParentFirstOrder {
 
   /**
    * Returns an ORDER BY clause for a query on {@code tableName}, valid until {@link #dropTable}.
-   * Returns empty if {@link PeerQueries#findParentColumn} does, or if the references form a cycle.
+   * Returns empty if {@link PeerQueries#findParentColumn} does, if {@code triggers} also read the
+   * table indirectly, or if the references form a cycle.
    */
   static Optional<String> sortRows(
       Database database, String tableName, List<SchemaObject> triggers) {
@@ -47,7 +49,7 @@ final class ParentFirstOrder {
     Optional<TableInfo.ColumnInfo> parentColumn =
         PeerQueries.findParentColumn(triggers, table.key().get(0).name())
             .flatMap(table::findColumn);
-    if (parentColumn.isEmpty()) {
+    if (parentColumn.isEmpty() || hasIndirectQuery(database, tableName, triggers)) {
       return Optional.empty();
     }
     String qualifiedName = "main." + quoteIdentifier(tableName);
@@ -61,6 +63,33 @@ final class ParentFirstOrder {
             Text.format(
                 "ORDER BY (SELECT rowid FROM _syncline_replay_order WHERE row_key = +%s.%s)",
                 qualifiedName, keyName));
+  }
+
+  /**
+   * Returns whether {@code triggers} reach a view or another table's trigger that names {@code
+   * tableName}.
+   */
+  private static boolean hasIndirectQuery(
+      Database database, String tableName, List<SchemaObject> triggers) {
+    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
+    List<SchemaObject> reachedObjects = new ArrayList<>(triggers);
+    for (int index = 0; index < reachedObjects.size(); index++) {
+      SchemaObject source = reachedObjects.get(index);
+      List<String> writtenNames = source.parseSql().findWrittenTables();
+      for (SchemaObject object : objects) {
+        boolean isReached =
+            object.isView()
+                ? source.containsName(object.name())
+                : object.isTrigger() && writtenNames.stream().anyMatch(object::belongsTo);
+        if (isReached && !reachedObjects.contains(object)) {
+          if (object.containsName(tableName)) {
+            return true;
+          }
+          reachedObjects.add(object);
+        }
+      }
+    }
+    return false;
   }
 
   static void dropTable(Database database) {

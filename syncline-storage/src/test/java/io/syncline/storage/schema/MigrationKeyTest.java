@@ -184,6 +184,8 @@ class MigrationKeyTest {
   @ValueSource(
       strings = {
         "DELETE FROM state; DELETE FROM sqlite_sequence",
+        "DELETE FROM state; DELETE FROM sqlite_sequence | DELETE FROM state",
+        "DELETE FROM state; DELETE FROM sqlite_sequence | INSERT INTO state DEFAULT VALUES; DELETE FROM state",
         "DELETE FROM state | UPDATE sqlite_sequence SET seq = 1 WHERE name = 'state'",
         "UPDATE sqlite_sequence SET seq = 1000 WHERE name = 'state'",
         "UPDATE sqlite_sequence SET seq = 1000 | UPDATE sqlite_sequence SET seq = seq - 500",
@@ -215,6 +217,23 @@ class MigrationKeyTest {
     fleet.migrate("INSERT INTO state(name) VALUES ('new')");
 
     assertRows("SELECT id FROM state", "3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "3, 4"})
+  void doesNotReuseKeyOfLateInsert(int lateKey, String expectedKey) {
+    createStateTable("");
+    fleet.laptop.getSchema().setPin(fleet.laptop.getSchema().getVersion());
+    fleet.migrate("DELETE FROM state");
+    fleet.editRows(fleet.laptop, "REPLACE INTO state VALUES (" + lateKey + ", 'temporary')");
+    fleet.syncAll();
+    fleet.editRows(fleet.laptop, "DELETE FROM state WHERE name = 'temporary'");
+    fleet.editRows(fleet.laptop, "DELETE FROM state WHERE id = 2");
+    fleet.syncAll();
+    fleet.laptop.getSchema().clearPin();
+    fleet.migrate("INSERT INTO state(name) VALUES ('new')");
+
+    assertRows("SELECT id FROM state", expectedKey);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.syncline.storage.schema;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.storage.Replica;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -7,6 +10,32 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transforms of columns whose NOT NULL constraint declares a conflict action. */
 class TransformConflictClauseTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WHERE price > 0", "; ALTER TABLE job DROP details"})
+  void failedAssignmentKeepsOtherAssignments(String suffixSql, @TempDir Path directory) {
+    try (MigrationFleet fleet = new MigrationFleet(directory)) {
+      fleet.migrate(
+          """
+          CREATE TABLE job(id INTEGER PRIMARY KEY, due TEXT NOT NULL ON CONFLICT IGNORE, details, price INT);
+          INSERT INTO job VALUES (1, 'a', '{}', 1), (2, 'b', '{}', 2)""");
+      fleet.editRows(
+          fleet.laptop,
+          """
+          UPDATE job SET details = 'not JSON' WHERE id = 2;
+          INSERT INTO job VALUES (3, 'c', 'not JSON', 3), (4, 'd', '{}', 4), (5, 'e', '{"due":"f"}', 5)""");
+      fleet.plain.executeScript("DELETE FROM job"); // Plain SQLite would abort the UPDATE.
+
+      fleet.migrate("UPDATE job SET due = details ->> 'due', price = price * 100 " + suffixSql);
+
+      fleet.joinFromSnapshot();
+      for (Replica site : fleet.replicas) {
+        assertThat(TestSite.queryRows(site.getDatabase(), "SELECT due || price FROM job"))
+            .containsExactly("'a1'", "'200'", "'300'", "'d4'", "'f500'");
+      }
+      assertThat(fleet.headquarters.getQuarantine().listDroppedValues(0, 100)).isNotEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -186,16 +186,21 @@ final class CatalogTableBuilder {
     boolean isNotNull = column.isNotNull() && !canCopyNull(value);
     boolean isDefault =
         value.isConstant() && defaultValue.equals(evaluator.evaluateConstant(value));
-    addLiveColumn(
-        column,
-        isNotNull,
+    Value fallback =
         (defaultValue.equals(Value.NULL)
                 ? isNotNull
                 : lineage.isGuarded(value)
                     && isGeneratedInput(column)
                     && !evaluator.isValidJson(defaultValue))
             ? createPlaceholder(column.getAffinity(), lineage.isGuarded(value))
-            : defaultValue,
+            : defaultValue;
+    List<Value> allowedFallbacks = lineage.getFallbacks(value);
+    addLiveColumn(
+        column,
+        isNotNull,
+        allowedFallbacks.isEmpty() || allowedFallbacks.contains(fallback)
+            ? fallback
+            : allowedFallbacks.get(0),
         isDefault ? null : createDerivation(value, replacedIds));
   }
 
@@ -218,7 +223,7 @@ final class CatalogTableBuilder {
    * Returns what a column without a usable default shows if its expression fails. If {@code
    * isGuarded}, it is valid JSON.
    */
-  private static Value createPlaceholder(Affinity affinity, boolean isGuarded) {
+  static Value createPlaceholder(Affinity affinity, boolean isGuarded) {
     return switch (affinity) {
       case TEXT -> Value.ofText(isGuarded ? "{}" : "");
       case BLOB -> Value.ofBlob(isGuarded ? new byte[] {'{', '}'} : new byte[0]);

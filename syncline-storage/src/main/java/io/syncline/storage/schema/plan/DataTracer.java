@@ -125,7 +125,7 @@ final class DataTracer {
     }
     RowExpressions expressions = new RowExpressions(evaluator, table, update.alias(), false);
     String condition =
-        hasOrClause ? joinTokens(update.condition()) : formatCondition(update, table);
+        hasOrClause ? joinTokens(update.condition()) : formatCondition(update, table, expressions);
     Map<String, ColumnState> states = new LinkedHashMap<>();
     update
         .assignments()
@@ -164,7 +164,8 @@ final class DataTracer {
    * Returns the WHERE expression of {@code update}, extended to exclude the rows that a NOT NULL ON
    * CONFLICT IGNORE skips. It is empty if every row is updated.
    */
-  private static String formatCondition(UpdateStatement update, TableLineage table) {
+  private String formatCondition(
+      UpdateStatement update, TableLineage table, RowExpressions expressions) {
     String condition = joinTokens(update.condition());
     String nullTests =
         update.assignments().entrySet().stream()
@@ -172,10 +173,32 @@ final class DataTracer {
             .map(Map.Entry::getValue)
             .filter(value -> value.size() > 1 || value.get(0).isIdentifier())
             .map(value -> "(" + joinTokens(value) + ") IS NOT NULL")
+            .map(
+                nullTest ->
+                    update.assignments().size() == 1
+                        ? nullTest
+                        : isolateNullTest(nullTest, condition, table, expressions))
             .collect(Collectors.joining(" AND "));
     return condition.isEmpty() || nullTests.isEmpty()
         ? condition + nullTests
         : Text.format("(%s) AND %s", condition, nullTests);
+  }
+
+  /**
+   * Returns an equivalent of {@code nullTest} that is true if its operand raises an error, so that
+   * only that assignment fails. The operand is evaluated only where {@code condition} holds.
+   */
+  private String isolateNullTest(
+      String nullTest, String condition, TableLineage table, RowExpressions expressions) {
+    String sql =
+        condition.isEmpty()
+            ? nullTest
+            : Text.format("CASE WHEN %s THEN %s END", condition, nullTest);
+    return expressions
+        .defineIntermediate(Tokenizer.tokenize(sql))
+        .filter(unused -> budget.reserveTransform(Objects.requireNonNull(table.getOrigin()), sql))
+        .map(name -> name + " IS NOT 0")
+        .orElse(nullTest);
   }
 
   /**
@@ -321,11 +344,12 @@ final class DataTracer {
                 ? ValueLineage.Expression.NULL
                 : ValueLineage.Expression.ofInput(
                     ValueLineage.Input.ofCopy(column.name(), previous.value())));
-    boolean isResidual = transform.isEmpty() || expressions.readsResidual(tokens);
+    List<Token> expandedTokens = expressions.expandIntermediates(tokens);
+    boolean isResidual = transform.isEmpty() || expressions.readsResidual(expandedTokens);
     if (isResidual) {
-      footprint.addReads(source, tokens);
+      footprint.addReads(source, expandedTokens);
       footprint.addColumns(source, List.of(column.name()));
-      footprint.addReads(tokens);
+      footprint.addReads(expandedTokens);
     }
     ColumnState continued =
         expression.isCopy() ? source.findState(expression.inputs().get(0).name()) : previous;

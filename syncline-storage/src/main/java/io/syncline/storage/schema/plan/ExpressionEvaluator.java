@@ -74,6 +74,37 @@ final class ExpressionEvaluator implements AutoCloseable {
         : replaceCurrentTime(expression).map(Tokenizer::tokenize);
   }
 
+  /**
+   * Returns {@code result} for {@code inputValue} as the value of {@code input}, its only
+   * dependency, or null if evaluating it fails. Affinities are not applied.
+   */
+  @Nullable Value evaluateWithInput(ValueLineage result, ValueLineage input, Value inputValue) {
+    try {
+      return database
+          .queryFirst(
+              "SELECT " + formatSubquery(result, input) + ", ?1",
+              row -> row.getValue(0),
+              inputValue)
+          .orElseThrow();
+    } catch (StorageException failure) {
+      return null;
+    }
+  }
+
+  private static String formatSubquery(ValueLineage value, ValueLineage parameter) {
+    if (value.equals(parameter)) {
+      return "?1";
+    }
+    StringBuilder columnsSql = new StringBuilder("NULL");
+    for (ValueLineage.Input input : value.getExpression().inputs()) {
+      columnsSql.append(
+          Text.format(
+              ", %s AS %s",
+              formatSubquery(input.source(), parameter), quoteIdentifier(input.name())));
+    }
+    return Text.format("(SELECT %s FROM (SELECT %s))", value.getExpression().sql(), columnsSql);
+  }
+
   boolean isValidJson(Value value) {
     return database.queryLong("SELECT json_valid(?)", value) != 0;
   }

@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.isSameName;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import static io.syncline.core.sql.SqlText.quoteString;
 
+import io.syncline.core.schema.Affinity;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.Token;
@@ -11,11 +12,13 @@ import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.value.Value;
 import io.syncline.storage.schema.definition.TableInfo.ColumnInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates a statement's expressions on one table into functions of that table's row. */
@@ -28,6 +31,7 @@ final class RowExpressions {
   private final TableLineage table;
   private final String alias;
   private final boolean hasJoin;
+  private final Map<String, ValueLineage> intermediatesByName = new HashMap<>();
 
   /** {@code hasJoin} says that a name which {@code table} lacks can be another table's column. */
   RowExpressions(ExpressionEvaluator evaluator, TableLineage table, String alias, boolean hasJoin) {
@@ -43,6 +47,21 @@ final class RowExpressions {
         .makeDeterministic(expression)
         .filter(tokens -> !readsSubtypeOfColumn(tokens))
         .flatMap(this::resolveColumns);
+  }
+
+  /**
+   * Returns a quoted name under which later expressions read the boolean {@code expression}, or
+   * NULL if it fails. Returns empty if {@link #translate} does.
+   */
+  Optional<String> defineIntermediate(List<Token> expression) {
+    String name = "_syncline_intermediate_" + intermediatesByName.size();
+    return translate(expression)
+        .map(
+            translated -> {
+              intermediatesByName.put(
+                  name, ValueLineage.ofExpression(translated, Affinity.INTEGER));
+              return quoteIdentifier(name);
+            });
   }
 
   /** SQLite passes on the JSON subtype of a VIRTUAL column, which a derivation's source lacks. */
@@ -100,6 +119,19 @@ final class RowExpressions {
         .anyMatch(state -> state != null && state.isResidual());
   }
 
+  /** Replaces each name from {@link #defineIntermediate} in {@code tokens} with its expression. */
+  List<Token> expandIntermediates(List<Token> tokens) {
+    return tokens.stream()
+        .flatMap(
+            token -> {
+              ValueLineage value = intermediatesByName.get(token.getName());
+              return value == null
+                  ? Stream.of(token)
+                  : Tokenizer.tokenize("(" + value.getExpression().sql() + ")").stream();
+            })
+        .toList();
+  }
+
   private Optional<ValueLineage.Expression> resolveColumns(List<Token> tokens) {
     Map<String, ValueLineage.Input> inputs = new LinkedHashMap<>();
     List<String> words = new ArrayList<>();
@@ -126,6 +158,11 @@ final class RowExpressions {
 
   /** Returns the SQL for {@code name}, or null if its value is not a function of the row. */
   private @Nullable String resolveName(Token name, Map<String, ValueLineage.Input> inputs) {
+    ValueLineage intermediate = intermediatesByName.get(name.getName());
+    if (intermediate != null) {
+      inputs.put(name.getName(), ValueLineage.Input.ofCopy(name.getName(), intermediate));
+      return quoteIdentifier(name.getName());
+    }
     ColumnInfo column = table.resolveColumn(name.getName()).orElse(null);
     if (column == null) {
       // SQLite reads a double-quoted name that matches no column as a string.

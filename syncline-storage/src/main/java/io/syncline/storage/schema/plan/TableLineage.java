@@ -7,9 +7,11 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.TableDefinition;
+import io.syncline.core.value.Value;
 import io.syncline.storage.schema.definition.TableInfo;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +30,7 @@ final class TableLineage {
   private String location = "";
   private int copyLine;
   private final Set<ValueLineage> guardedValues = new HashSet<>();
+  private final Map<ValueLineage, List<Value>> fallbacksByValue = new HashMap<>();
   private boolean isWritten;
   private boolean hasResidualRows;
   private boolean hasDeletedRows;
@@ -112,6 +115,15 @@ final class TableLineage {
   /** Returns whether {@link TransformGuards} has created {@code value}. */
   boolean isGuarded(ValueLineage value) {
     return guardedValues.contains(value);
+  }
+
+  /** Returns the fallbacks of {@code value} that {@link TransformGuards} allows; empty if any. */
+  List<Value> getFallbacks(ValueLineage value) {
+    return fallbacksByValue.getOrDefault(value, List.of());
+  }
+
+  void setFallbacks(ValueLineage value, List<Value> fallbacks) {
+    fallbacksByValue.put(value, fallbacks);
   }
 
   void markGuarded(ValueLineage value) {

@@ -10,10 +10,13 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.storage.schema.definition.SchemaObject;
 import io.syncline.storage.schema.definition.TableInfo;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes a transform evaluate the fallible generated columns and index expressions that read its
@@ -53,31 +56,120 @@ final class TransformGuards {
                                 condition, SqlText.getSource(object.sql(), term)))));
       }
     }
+    table.getInfo().getStoredColumns().stream()
+        .filter(guards::isTransformed)
+        .forEach(column -> guards.addNullGuard(column, evaluator));
   }
 
   /** The schema rules refuse a fallible expression that has several inputs. */
   private void addGuard(List<Token> expression) {
-    List<String> inputNames =
-        table.getDefinition().findInputColumns(expression).stream()
-            .filter(name -> table.findState(name) != null)
-            .toList();
+    List<String> inputNames = listStoredInputs(expression);
     if (inputNames.size() != 1) {
       return;
     }
     TableInfo.ColumnInfo column = table.getInfo().findColumn(inputNames.get(0)).orElseThrow();
     TableLineage.ColumnState state = table.getState(column.name());
-    Column copied = state.value().skipConversions().getStoredColumn();
-    if (column.isKey()
+    if (!isTransformed(column)
         || state.value().isConstant()
-        || (copied != null && copied.equals(state.predecessor()))
         || rules.findFallibleOperations("", expression, List.of(), true).isEmpty()) {
       return;
     }
     String sql =
         Text.format(
-            "CASE WHEN (%s) IS NULL THEN %2$s ELSE %2$s END",
-            expression.stream().map(Token::text).collect(Collectors.joining(" ")),
-            quoteIdentifier(column.name()));
+            "CASE WHEN %s THEN %2$s ELSE %2$s END",
+            formatNullTest(expression), quoteIdentifier(column.name()));
+    applyGuard(column, sql);
+    table.markGuarded(table.getState(column.name()).value());
+  }
+
+  private boolean isTransformed(TableInfo.ColumnInfo column) {
+    TableLineage.ColumnState state = table.getState(column.name());
+    Column copied = state.value().skipConversions().getStoredColumn();
+    return !column.isKey() && (copied == null || !copied.equals(state.predecessor()));
+  }
+
+  /**
+   * Fails the transform of {@code column} where a NOT NULL generated column would be NULL. Does
+   * nothing if the generated columns accept neither its default nor a placeholder as the fallback.
+   */
+  private void addNullGuard(TableInfo.ColumnInfo column, ExpressionEvaluator evaluator) {
+    List<TableInfo.ColumnInfo> dependents =
+        table.getInfo().columns().stream()
+            .filter(TableInfo.ColumnInfo::isGenerated)
+            .filter(
+                generated ->
+                    listStoredInputs(getExpression(generated))
+                        .equals(List.of(SqlText.foldCase(column.name()))))
+            .toList();
+    String nullTests =
+        dependents.stream()
+            .filter(TableInfo.ColumnInfo::isNotNull)
+            .map(generated -> formatNullTest(getExpression(generated)))
+            .collect(Collectors.joining(" OR "));
+    if (nullTests.isEmpty()) {
+      return;
+    }
+    ValueLineage input = table.getState(column.name()).value();
+    Predicate<Value> isAccepted =
+        value ->
+            dependents.stream()
+                .allMatch(
+                    generated ->
+                        expressions
+                            .translate(getExpression(generated))
+                            .map(
+                                expression ->
+                                    ValueLineage.ofExpression(expression, generated.getAffinity()))
+                            .map(result -> evaluator.evaluateWithInput(result, input, value))
+                            .filter(result -> !generated.isNotNull() || !result.equals(Value.NULL))
+                            .isPresent());
+    Value constant = input.isConstant() ? evaluator.evaluateConstant(input) : null;
+    Value defaultValue = expressions.findLiteralDefault(column, column.findStrictType());
+    List<Value> fallbacks =
+        Stream.of(
+                defaultValue,
+                CatalogTableBuilder.createPlaceholder(column.getAffinity(), false),
+                CatalogTableBuilder.createPlaceholder(column.getAffinity(), true))
+            .filter(value -> !column.isNotNull() || !value.equals(Value.NULL))
+            .filter(isAccepted)
+            .toList();
+    if (fallbacks.isEmpty() || (constant != null && isAccepted.test(constant))) {
+      return;
+    }
+    // The argument of json() is always malformed.
+    applyGuard(
+        column,
+        Text.format(
+            "CASE WHEN %s THEN json('!' || typeof(%2$s)) ELSE %2$s END",
+            nullTests, quoteIdentifier(column.name())));
+    ValueLineage guardedValue = table.getState(column.name()).value();
+    table.setFallbacks(guardedValue, fallbacks);
+    if (table.isGuarded(input)) {
+      table.markGuarded(guardedValue);
+    }
+  }
+
+  private List<Token> getExpression(TableInfo.ColumnInfo generated) {
+    return table
+        .getDefinition()
+        .findColumn(generated.name())
+        .flatMap(definition -> definition.findConstraint(Constraint.Kind.GENERATED))
+        .orElseThrow()
+        .operand();
+  }
+
+  private List<String> listStoredInputs(List<Token> expression) {
+    return table.getDefinition().findInputColumns(expression).stream()
+        .filter(name -> table.findState(name) != null)
+        .toList();
+  }
+
+  private static String formatNullTest(List<Token> expression) {
+    return expression.stream().map(Token::text).collect(Collectors.joining(" ", "(", ") IS NULL"));
+  }
+
+  private void applyGuard(TableInfo.ColumnInfo column, String sql) {
+    TableLineage.ColumnState state = table.getState(column.name());
     expressions
         .translate(Tokenizer.tokenize(sql))
         .map(guarded -> ValueLineage.ofExpression(guarded, column.getAffinity()))
@@ -87,6 +179,5 @@ final class TransformGuards {
                     column.name(),
                     new TableLineage.ColumnState(
                         value, state.predecessor(), state.isResidual(), state.isAssigned())));
-    table.markGuarded(table.getState(column.name()).value());
   }
 }

@@ -27,6 +27,9 @@ final class DeclaredCounters {
   private final KeyStateHistory history;
   private final Map<Integer, Long> initialCountersByTableId = new HashMap<>();
 
+  /** The tables whose restored counter an earlier migration has lowered. */
+  private final Set<Integer> loweredTableIds = new HashSet<>();
+
   /** The tables whose unmarked keyword counts as added, because they have no counter. */
   private final Set<Integer> implicitTableIds = new HashSet<>();
 
@@ -59,6 +62,8 @@ final class DeclaredCounters {
     long counter = state.map(KeyState::counter).orElse(0L);
     if (state.filter(KeyState::isCounterLowered).isEmpty() || !deletedKeys.hasReleasedKeys(table)) {
       counter = Math.max(counter, Math.max(readCounter(table), deletedKeys.findMaxUsedKey(table)));
+    } else {
+      loweredTableIds.add(table.getId());
     }
     initialCountersByTableId.put(table.getId(), counter);
     if (counter != readCounter(table)) {
@@ -83,7 +88,8 @@ final class DeclaredCounters {
     if ((isCleared || counter != initialCounter)
         && counter < KeyLayout.MIN_LARGE_KEY / 2 // Deleting larger keys frees them.
         && hasDeclaredKeyword(table)) {
-      return Optional.of(new KeyState(table.getId(), isCleared, counter, counter < initialCounter));
+      boolean isLowered = counter < initialCounter || loweredTableIds.contains(table.getId());
+      return Optional.of(new KeyState(table.getId(), isCleared, counter, isLowered));
     }
     return isCleared ? Optional.of(new KeyState(table.getId(), true, 0, false)) : Optional.empty();
   }

@@ -4,7 +4,9 @@ import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
@@ -21,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
 
 /**
@@ -113,7 +116,7 @@ final class DeletedKeys {
 
   /**
    * Returns whether an earlier migration cleared {@code table}, and the table has neither a row nor
-   * a tombstone from that version or a later one.
+   * a tombstone from that version or a later one, nor that of a late INSERT.
    */
   boolean hasReleasedKeys(Table table) {
     Migration migration = history.findClearingMigration(table).orElse(null);
@@ -121,19 +124,41 @@ final class DeletedKeys {
       return false;
     }
     Map<Integer, Timestamp> lastDeletesBySiteId = new HashMap<>();
+    ResidualEffects effects = migration.getResidualEffects();
+    AtomicBoolean hasLateInsert = new AtomicBoolean();
     new RowClocks(database)
         .forEachClock(
             table,
             clock -> {
               Timestamp time = clock.deleteTime();
-              if (time != null && time.isAfter(lastDeletesBySiteId.get(time.siteId()))) {
+              if (time == null || !effects.isLate(time.siteId(), time.clock())) {
+                return;
+              }
+              if (!isInsertedBeforeClearing(table, clock, effects)) {
+                hasLateInsert.set(true);
+              }
+              if (time.isAfter(lastDeletesBySiteId.get(time.siteId()))) {
                 lastDeletesBySiteId.put(time.siteId(), time);
               }
             });
     AppliedBatches batches = new AppliedBatches(database);
-    return lastDeletesBySiteId.values().stream()
-        .filter(time -> migration.getResidualEffects().isLate(time.siteId(), time.clock()))
-        .allMatch(time -> batches.precedesVersion(time, migration.getVersion()));
+    return !hasLateInsert.get()
+        && lastDeletesBySiteId.values().stream()
+            .allMatch(time -> batches.precedesVersion(time, migration.getVersion()));
+  }
+
+  /**
+   * Returns whether headquarters had the INSERT of the row of {@code tombstone} when it computed
+   * {@code effects}. If that INSERT has no timestamp, the migration must have deleted its key.
+   */
+  private static boolean isInsertedBeforeClearing(
+      Table table, RowState tombstone, ResidualEffects effects) {
+    Timestamp insertTime = tombstone.deletedRow().rowTime();
+    if (insertTime.clock() != 0 && insertTime.siteId() != 0) {
+      return !effects.isLate(insertTime.siteId(), insertTime.clock());
+    }
+    return effects.tables().stream()
+        .anyMatch(use -> use.tableId() == table.getId() && use.keys().contains(tombstone.key()));
   }
 
   /** Lets the script assign the deleted keys of {@code tableName} again. */
