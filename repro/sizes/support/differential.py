@@ -31,9 +31,11 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, as_compl
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from aging_features import BusyPinnedWriter, IdleAuthorUpgrade, LostDepotEdits, RepairAfterFork
 from fault_features import DriftRepair, HeadquartersRestore, PinnedReader, SiteFiles, WatchingProcess
-from fleet import Fleet, SetupError
+from fleet import Fleet, SetupError, get_skewed_environment
 from migration_generator import Column, MigrationGenerator, Table
+from recovery_features import InterruptedBackfill, KilledReplacement, LiveRestore, MergeDuringMigrate, RevokedDepot
 from schema.support import write_migration
 from statement_features import (
     PREMATURE_PRAGMA,
@@ -64,7 +66,8 @@ SIZES = {
     "large": Size((50_000, 12_000, 12_000), 850, 20_000, 5_500, 180),  # 50 MB: every scan runs online.
     "huge": Size((500_000, 100_000, 150_000), 100, 160_000, 30_000),  # Above the limits of one seal and one merge plan.
 }
-FEATURES = {
+# `--features all` selects these. Their number and order decide the histories of the seeds in .ci/run.
+STANDARD_FEATURES = {
     "pin": PinnedReader,
     "late-values": LateValues,
     "data-statements": DataStatements,
@@ -76,6 +79,18 @@ FEATURES = {
     "constraints": ClientConstraints,
     "repair": DriftRepair,
     "site-files": SiteFiles,
+}
+FEATURES = STANDARD_FEATURES | {
+    "merge-during-migrate": MergeDuringMigrate,
+    "interrupted-backfill": InterruptedBackfill,
+    "killed-replacement": KilledReplacement,
+    "live-restore": LiveRestore,
+    "revoked-depot": RevokedDepot,
+    # These advance the clocks, so they must be last.
+    "idle-author-upgrade": IdleAuthorUpgrade,
+    "busy-pinned-writer": BusyPinnedWriter,
+    "repair-after-fork": RepairAfterFork,
+    "lost-depot-edits": LostDepotEdits,
 }
 WRITERS = ["online", "offline", "intermittent", "hq"]
 INTERMEDIATE_USER_VERSION = 1_000_000  # Laptops save no edits between the files of one `migrate`.
@@ -128,10 +143,20 @@ class History:
         self.events: set[str] = set()
         self.has_backlog, self.has_slow_link, self.has_local_triggers = seed % 2 == 0, seed % 4 == 0, seed % 3 == 0
         self.fixed_tables: list[Table] = []  # Laptops edit these, and only a feature migrates them.
+        self.clock_offset_days = 0
         feature_count = options.features_per_history or len(options.features)
         names = {options.features[(seed * feature_count + i) % len(options.features)] for i in range(feature_count)}
         self.feature_names = [name for name in FEATURES if name in names]
         self.features = [FEATURES[name](self, seed) for name in self.feature_names]
+
+    def update_environment(self) -> None:
+        environment = get_skewed_environment(f"{self.clock_offset_days:+}d") if self.clock_offset_days else os.environ
+        self.fleet.environment = environment | {"JAVA_OPTS": f"{os.getenv('JAVA_OPTS', '')} {self.size.java_options}"}
+
+    def migrate_oracle(self, schema_version: int, sql: str) -> None:
+        self.oracle.executescript(sql.replace(PREMATURE_PRAGMA, ""))
+        for feature in self.features:
+            feature.record_version(schema_version)
 
     def create_value(self, column: Column, allows_null: bool) -> object:
         """Non-NULL values are unique, so an UPDATE of a shared row is never a no-op at its author."""
@@ -297,7 +322,7 @@ class History:
         for feature in self.features:
             feature.prepare_schema()
             feature.record_version(1)
-        fleet.environment = os.environ | {"JAVA_OPTS": f"{os.getenv('JAVA_OPTS', '')} {size.java_options}"}
+        self.update_environment()
         fleet.start_headquarters(base_database=fleet.root / "oracle.db")
         fleet.add_devices("online", "offline", "intermittent")
         if self.has_local_triggers:
@@ -307,7 +332,8 @@ class History:
                 CREATE TRIGGER local_total_insert AFTER INSERT ON job BEGIN UPDATE local_total SET row_count = row_count + 1; END;
                 CREATE TRIGGER local_total_delete AFTER DELETE ON job BEGIN UPDATE local_total SET row_count = row_count - 1; END""",
             )
-        for feature in self.features:
+        # The other features require an upgraded fleet.
+        for feature in sorted(self.features, key=lambda feature: not isinstance(feature, IdleAuthorUpgrade)):
             feature.prepare_sites()
         migration_count = self.options.migration_count
         reconnect_index = self.schedule.randrange(1, migration_count)
@@ -330,9 +356,7 @@ class History:
             else:
                 raise SetupError(f"online did not reach user_version={index} in 20 rounds")
             for schema_version, sql in files_by_version.items():
-                self.oracle.executescript(sql.replace(PREMATURE_PRAGMA, ""))
-                for feature in self.features:
-                    feature.record_version(schema_version)
+                self.migrate_oracle(schema_version, sql)
             for feature in self.features:
                 feature.finish_step(index)
             if index == reconnect_index:
@@ -479,7 +503,9 @@ def main() -> None:
     parser.add_argument("--table-count", type=int, default=3, help="more tables also give each file more statements")
     parser.add_argument("--definitions-only", action="store_true", help="generate no transforms or rebuilds")
     parser.add_argument("--several-files", action="store_true", help="publish several files with each `migrate`")
-    parser.add_argument("--features", nargs="+", default=[], choices=[*FEATURES, "all"])
+    parser.add_argument(
+        "--features", nargs="+", default=[], choices=[*FEATURES, "all"], help=f"all: {', '.join(STANDARD_FEATURES)}"
+    )
     parser.add_argument("--features-per-history", type=int, help="consecutive seeds rotate through --features")
     parser.add_argument("--worker-count", type=int, default=2)
     parser.add_argument("--timeout-s", type=float, default=3600, help="no history starts after this many seconds")
@@ -488,7 +514,7 @@ def main() -> None:
     if options.features_per_history and not options.features:
         parser.error("--features-per-history requires --features")
     if "all" in options.features:
-        options.features = list(FEATURES)
+        options.features = [name for name in FEATURES if name in STANDARD_FEATURES or name in options.features]
     options.deadline = time.time() + options.timeout_s
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     outcomes: dict[str, list[bool]] = {name: [] for name in options.sizes.split(",")}

@@ -2,10 +2,13 @@
 """Fixed cases beyond the limits of migrate and of a seal. Every site must equal plain SQLite, or headquarters must list the late edit.
 
 Run it from a checkout's root, with case names as arguments or without any. Exits 1 if a case fails.
+The heap_ cases depend on --seed, and each needs about 3 GB of disk.
 """
 
+import argparse
 import contextlib
 import json
+import random
 import sqlite3
 import sys
 import tempfile
@@ -13,6 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from fleet import Fleet, SetupError
+from heap_cases import HEAP_CASES, run_heap_case
 
 
 def format_schema(row_count: int) -> str:
@@ -117,12 +121,19 @@ def run_case(fleet: Fleet, schema_sql: str, late_sql: str, migration_sql: str) -
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case_names", nargs="*", default=[*CASES, *HEAP_CASES])
+    parser.add_argument("--seed", type=int, default=1)
+    options = parser.parse_args()
     outcomes = []
-    for name in sys.argv[1:] or CASES:
+    for name in options.case_names:
         with tempfile.TemporaryDirectory(prefix="threshold-") as directory:
             fleet = Fleet(Path(directory))
             try:
-                outcomes.append(run_case(fleet, *CASES[name]))
+                if name in HEAP_CASES:
+                    outcomes.append(run_heap_case(fleet, *HEAP_CASES[name](random.Random(options.seed))))
+                else:
+                    outcomes.append(run_case(fleet, *CASES[name]))
             except SetupError as error:
                 outcomes.append(f"FAILED: {error}")
             finally:
