@@ -141,7 +141,7 @@ final class RowDependencies {
           boolean isUpdate = row.insertTime() == null && row.deleteTime() == null;
           SegmentWrite required =
               isUpdate && table != null && !table.isDropped()
-                  ? findRequiredWrite(batch.header().siteId(), table, row, rows)
+                  ? findRequiredWrite(batch.header(), table, row, rows)
                   : null;
           if (required != null) {
             writesBySegment.merge(
@@ -154,7 +154,8 @@ final class RowDependencies {
   }
 
   private @Nullable SegmentWrite findRequiredWrite(
-      int authorId, Table table, RowState update, MissingRowReader rows) {
+      BatchHeader header, Table table, RowState update, MissingRowReader rows) {
+    int authorId = header.siteId();
     if (!unindexedBatches.isEmpty()) {
       receivedIndex.addBatches(unindexedBatches);
       unindexedBatches = List.of();
@@ -167,7 +168,9 @@ final class RowDependencies {
             && seenTime.siteId() != authorId
             && seenTime.clock()
                 > appliedClocks.computeIfAbsent(seenTime.siteId(), stores.applied::getMaxClock);
-    if (!isSeenWriteMissing && !prefersLookup && findInsert(rowHash, clock) == null) {
+    if (!isSeenWriteMissing
+        && !prefersLookup
+        && findInsert(rowHash, clock, header.schemaVersion()) == null) {
       return null;
     }
     Timestamp pendingDeleteTime =
@@ -181,7 +184,7 @@ final class RowDependencies {
     if (row == null || (seenTime != null && seenTime.clock() <= row.deleteClock())) {
       return null; // The update shows, or its author had not seen the DELETE that it loses to.
     }
-    IndexedBatch insert = findInsert(rowHash, clock);
+    IndexedBatch insert = findInsert(rowHash, clock, header.schemaVersion());
     if (insert != null
         && insert.endTime().clock() > row.deleteClock()
         && insert.endTime().isAfter(pendingDeleteTime)) {
@@ -215,9 +218,9 @@ final class RowDependencies {
     return replacedTime.clock() != 0 && replacedTime.siteId() != 0;
   }
 
-  private @Nullable IndexedBatch findInsert(long rowHash, long beforeClock) {
-    IndexedBatch received = receivedIndex.findInsert(rowHash, beforeClock);
-    IndexedBatch held = getHeldIndex().findInsert(rowHash, beforeClock);
+  private @Nullable IndexedBatch findInsert(long rowHash, long beforeClock, int schemaVersion) {
+    IndexedBatch received = receivedIndex.findInsert(rowHash, beforeClock, schemaVersion);
+    IndexedBatch held = getHeldIndex().findInsert(rowHash, beforeClock, schemaVersion);
     return received != null && (held == null || received.endTime().isAfter(held.endTime()))
         ? received
         : held;

@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.Section;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.batch.HeldBatches;
@@ -43,8 +44,12 @@ final class RowEventIndex {
 
   private int entryCount;
 
-  /** Batches with equal {@code segmentHash} form one chain without a fork. */
-  record IndexedBatch(Hash hash, Timestamp endTime, Hash segmentHash) {}
+  /**
+   * Batches with equal {@code segmentHash} form one chain without a fork.
+   *
+   * @param migrationVersion the version of a residual batch's migration; 0 for other batches
+   */
+  record IndexedBatch(Hash hash, Timestamp endTime, Hash segmentHash, int migrationVersion) {}
 
   void addBatches(List<Batch> newBatches) {
     newBatches.forEach(this::addBatch);
@@ -82,16 +87,22 @@ final class RowEventIndex {
     entryCount = 0;
   }
 
-  /** Returns the latest batch before {@code beforeClock} that inserts the row. */
-  @Nullable IndexedBatch findInsert(long rowHash, long beforeClock) {
-    return findEvent(toPrefix(rowHash), beforeClock, hash -> true);
+  /**
+   * Returns the latest batch before {@code beforeClock} that inserts the row, except those of
+   * migrations after {@code schemaVersion}.
+   */
+  @Nullable IndexedBatch findInsert(long rowHash, long beforeClock, int schemaVersion) {
+    return findEvent(
+        toPrefix(rowHash), beforeClock, batch -> batch.migrationVersion <= schemaVersion);
   }
 
   /**
    * Returns the end of the latest such batch that deletes the row and satisfies {@code isIncluded}.
    */
   @Nullable Timestamp findDelete(long rowHash, long beforeClock, Predicate<Hash> isIncluded) {
-    IndexedBatch batch = findEvent(toPrefix(rowHash) | DELETE_BIT, beforeClock, isIncluded);
+    IndexedBatch batch =
+        findEvent(
+            toPrefix(rowHash) | DELETE_BIT, beforeClock, event -> isIncluded.test(event.hash));
     return batch == null ? null : batch.endTime;
   }
 
@@ -116,7 +127,7 @@ final class RowEventIndex {
   }
 
   private @Nullable IndexedBatch findEvent(
-      long prefix, long beforeClock, Predicate<Hash> isIncluded) {
+      long prefix, long beforeClock, Predicate<IndexedBatch> isIncluded) {
     IndexedBatch latestBatch = null;
     for (int index = -Arrays.binarySearch(entries, 0, entryCount, prefix | INDEX_MASK) - 2;
         index >= 0 && (entries[index] & ~INDEX_MASK) == prefix;
@@ -126,7 +137,7 @@ final class RowEventIndex {
       if (unappliedIndexes.get(batchIndex)
           && batch.endTime.clock() < beforeClock
           && (latestBatch == null || batch.endTime.isAfter(latestBatch.endTime))
-          && isIncluded.test(batch.hash)) {
+          && isIncluded.test(batch)) {
         latestBatch = batch;
       }
     }
@@ -167,7 +178,10 @@ final class RowEventIndex {
             : batch.hash();
     IndexedBatch indexed =
         new IndexedBatch(
-            batch.hash(), new Timestamp(batch.header().maxClock(), siteId), segmentHash);
+            batch.hash(),
+            new Timestamp(batch.header().maxClock(), siteId),
+            segmentHash,
+            siteId == Migration.RESIDUAL_SITE_ID ? batch.header().schemaVersion() : 0);
     batches.add(indexed);
     lastBatchesBySiteId.put(siteId, indexed);
     unappliedIndexes.set(index);
