@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -67,14 +68,25 @@ public final class EditExporter {
   /** An unsealed write of a UNIQUE column, and the edits after it. */
   private final List<TableEdit> delayedEdits = new ArrayList<>();
 
+  /**
+   * Other sites' writes of the UNIQUE columns of exported INSERTs, until the script reaches their
+   * clock.
+   */
+  private final PriorityQueue<TableEdit> pendingWinners =
+      new PriorityQueue<>(Comparator.comparingLong(TableEdit::orderClock));
+
   private final Map<Integer, List<Set<Integer>>> constraintsByTableId = new HashMap<>();
   private long editCount;
   private long lastEpochSecond = -1;
 
-  /** The edits of a chunk are written in the order of {@code orderClock}. */
-  private record TableEdit(Table table, RowState change, long orderClock) {
+  /**
+   * The edits of a chunk are written in the order of {@code orderClock}.
+   *
+   * @param winners later writes, whose columns an INSERT does not update in an existing row
+   */
+  private record TableEdit(Table table, RowState change, long orderClock, List<Cell> winners) {
     TableEdit(Table table, RowState change) {
-      this(table, change, change.getMaxClock());
+      this(table, change, change.getMaxClock(), List.of());
     }
   }
 
@@ -191,6 +203,7 @@ public final class EditExporter {
           });
     }
     writeDelayedEdits();
+    writePendingWinners(Long.MAX_VALUE);
     output.print("COMMIT;\nPRAGMA foreign_keys = ON;\n");
     return editCount;
   }
@@ -252,11 +265,12 @@ public final class EditExporter {
           constraints.stream().flatMap(Set::stream).collect(Collectors.toCollection(TreeSet::new));
       List<RowState> rows = new ArrayList<>();
       section.forEachRow(rows::add);
-      if (omitsSupersededWrites) {
-        SupersededWrites.removeWrites(replica, table, rows);
-      }
-      uniqueColumnIds.forEach(
-          id -> writeValueRelease(table, table.getColumn(id), constraints, rows));
+      Map<RowKey, List<Cell>> winnersByKey =
+          omitsSupersededWrites
+              ? SupersededWrites.removeWrites(replica, table, rows, uniqueColumnIds)
+              : Map.of();
+      winnersByKey.forEach((key, winners) -> addPendingWinners(table, key, winners));
+      writeValueReleases(table, constraints, rows);
       rows.forEach(
           row -> {
             // Another row can have taken a freed UNIQUE value before this row's last write.
@@ -269,21 +283,54 @@ public final class EditExporter {
                         time.clock() < row.getMaxClock()
                             && row.insertTime() == null
                             && row.deleteTime() == null)
-                .ifPresent(time -> edits.add(new TableEdit(table, row, time.clock())));
+                .ifPresent(time -> edits.add(new TableEdit(table, row, time.clock(), List.of())));
 
             Timestamp deleteTime = row.deleteTime();
             if (deleteTime != null) {
               edits.add(new TableEdit(table, RowState.ofDelete(row.key(), deleteTime)));
             }
             if (deleteTime == null || row.isVisible()) {
+              RowState change = new RowState(row.key(), row.insertTime(), null, row.cells());
               edits.add(
                   new TableEdit(
-                      table, new RowState(row.key(), row.insertTime(), null, row.cells())));
+                      table,
+                      change,
+                      change.getMaxClock(),
+                      winnersByKey.getOrDefault(row.key(), List.of())));
             }
           });
     }
     edits.sort(Comparator.comparingLong(TableEdit::orderClock));
     edits.forEach(this::writeEdit);
+  }
+
+  private void addPendingWinners(Table table, RowKey key, List<Cell> winners) {
+    for (List<Cell> cells :
+        winners.stream().collect(Collectors.groupingBy(Cell::timestamp)).values()) {
+      pendingWinners.add(new TableEdit(table, RowState.ofUpdate(key, cells)));
+    }
+  }
+
+  private void writePendingWinners(long beforeClock) {
+    List<TableEdit> edits = new ArrayList<>();
+    Map<Table, List<RowState>> rowsByTable = new LinkedHashMap<>();
+    while (!pendingWinners.isEmpty() && pendingWinners.element().orderClock < beforeClock) {
+      TableEdit edit = pendingWinners.remove();
+      edits.add(edit);
+      rowsByTable.computeIfAbsent(edit.table, table -> new ArrayList<>()).add(edit.change);
+    }
+    rowsByTable.forEach(
+        (table, rows) -> writeValueReleases(table, listUniqueColumnIds(table), rows));
+    edits.forEach(this::writeEditStatements);
+  }
+
+  private void writeValueReleases(
+      Table table, List<Set<Integer>> constraints, List<RowState> rows) {
+    constraints.stream()
+        .flatMap(Set::stream)
+        .distinct()
+        .sorted()
+        .forEach(id -> writeValueRelease(table, table.getColumn(id), constraints, rows));
   }
 
   /** Returns the columns of each UNIQUE constraint. */
@@ -377,6 +424,11 @@ public final class EditExporter {
   }
 
   private void writeEdit(TableEdit edit) {
+    writePendingWinners(edit.orderClock);
+    writeEditStatements(edit);
+  }
+
+  private void writeEditStatements(TableEdit edit) {
     Table table = edit.table;
     RowState change = edit.change;
     long epochSecond = Timestamp.toEpochMillis(change.getMaxClock()) / 1_000;
@@ -402,7 +454,8 @@ public final class EditExporter {
               quoteName(table), formatKeyCondition(table, change.key())),
           table.isDropped());
     } else if (change.insertTime() != null) {
-      writeStatement(formatInsert(table, change.key(), liveValues), table.isDropped());
+      writeStatement(
+          formatInsert(table, change.key(), liveValues, edit.winners), table.isDropped());
     } else if (!liveValues.isEmpty()) {
       writeStatement(formatUpdate(table, change.key(), liveValues), table.isDropped());
     }
@@ -438,7 +491,10 @@ public final class EditExporter {
     }
   }
 
-  private String formatInsert(Table table, RowKey key, Map<Column, Value> values) {
+  private String formatInsert(
+      Table table, RowKey key, Map<Column, Value> values, List<Cell> winners) {
+    Set<Column> updatedColumns = new LinkedHashSet<>(values.keySet());
+    winners.forEach(winner -> updatedColumns.remove(table.getColumn(winner.columnId())));
     Map<Column, Value> row = mapKeyValues(table, key);
     row.putAll(values);
     return Text.format(
@@ -450,11 +506,11 @@ public final class EditExporter {
             column -> literals.formatValue(Objects.requireNonNull(row.get(column))),
             ", "),
         joinColumns(table.getKeyColumns(), EditExporter::quoteName, ", "),
-        values.isEmpty()
+        updatedColumns.isEmpty()
             ? "NOTHING"
             : "UPDATE SET "
                 + joinColumns(
-                    values.keySet(),
+                    updatedColumns,
                     column -> quoteName(column) + " = excluded." + quoteName(column),
                     ", "));
   }
