@@ -11,6 +11,7 @@ import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.sqlite.DatabaseFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,6 +151,27 @@ class ConflictTest {
     assertThat(listConflicts(ana)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void listsNoKnowinglyReplacedInsertAsDeletedAfterSnapshot(
+      boolean isWinnerFirst, boolean isReplacementDeleted) {
+    Batch insert = fleet.commitBatch(ana, "REPLACE INTO topic VALUES (1, 5)");
+    mergeBatches(office, insert);
+    Batch replacement = fleet.commitBatch(office, "REPLACE INTO topic VALUES (1, 6)");
+    Batch lastBatch =
+        isReplacementDeleted ? fleet.commitBatch(office, "DELETE FROM topic") : replacement;
+    mergeBatches(office, fleet.commitBatch(ben, "DELETE FROM topic"));
+    mergeBatches(ben, insert, replacement);
+    mergeBatches(ben, lastBatch);
+    Path snapshotFile = directory.resolve("replaced.db");
+    (isWinnerFirst ? ben : office).writeSnapshot(snapshotFile);
+
+    ana.mergeSnapshot(snapshotFile);
+
+    assertThat(queryRows(ana, "SELECT DISTINCT kind FROM syncline_conflicts"))
+        .isEqualTo(isReplacementDeleted ? List.of("'undetermined'") : List.of());
+  }
+
   @Test
   void listsTwoRowsThatGotOneKey() {
     String sql = "INSERT INTO job SELECT max(id) + 1, 'new', 'invoice' FROM job";
@@ -202,8 +224,11 @@ class ConflictTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DELETE FROM topic WHERE id = 7", "UPDATE topic SET reply_count = 9 WHERE id = 7"})
-  void listsWriteAsUndeterminedThatACopyFoldedBeforeASnapshot(String sql) {
+  @CsvSource({
+    "DELETE FROM topic WHERE id = 7, 2",
+    "UPDATE topic SET reply_count = 9 WHERE id = 7, 1"
+  })
+  void listsWriteAsUndeterminedThatACopyFoldedBeforeASnapshot(String sql, int expectedCount) {
     fleet.executeSql(ana, "INSERT INTO topic VALUES (7, 1)");
     try (Replica copy = openCopy(ana)) {
       mergeBatches(office, sealBatch(ana), fleet.commitBatch(copy, sql));
@@ -213,7 +238,8 @@ class ConflictTest {
 
     ana.mergeSnapshot(snapshotFile);
 
-    assertThat(queryRows(ana, "SELECT kind FROM syncline_conflicts")).isSubsetOf("'undetermined'");
+    assertThat(queryRows(ana, "SELECT kind FROM syncline_conflicts"))
+        .isEqualTo(Collections.nCopies(expectedCount, "'undetermined'"));
   }
 
   @Test

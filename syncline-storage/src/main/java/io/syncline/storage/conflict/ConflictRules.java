@@ -471,8 +471,21 @@ final class ConflictRules {
                     && insertTime.isAfter(time));
   }
 
-  /** The author of the DELETE can have had the column only under another id. */
+  /**
+   * In a snapshot, a later INSERT that a superseded edit had seen can have replaced {@code cell}.
+   */
   private Timestamp findReplacedTime(DeletedRow deleted, Cell cell) {
+    Timestamp columnTime = findColumnTime(deleted, cell);
+    Timestamp insertTime = deleted.getReplacedTime(INSERT_COLUMN_ID);
+    return isSnapshot
+            && cell.timestamp().isAfter(columnTime)
+            && insertTime.isAfter(cell.timestamp())
+        ? insertTime
+        : columnTime;
+  }
+
+  /** The author of the DELETE can have had the column only under another id. */
+  private Timestamp findColumnTime(DeletedRow deleted, Cell cell) {
     int columnId = cell.columnId();
     if (deleted
         .columnTimes()

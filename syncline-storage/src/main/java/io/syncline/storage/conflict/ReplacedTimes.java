@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplacedTimes {
   private ReplacedTimes() {}
 
-  /** Returns {@code merged} with the later replaced times of its superseded cells and DELETEs. */
+  /** Returns {@code merged} with the later replaced times of its superseded writes. */
   public static RowState inheritTimes(
       RowState merged, @Nullable RowState clock, List<RowState> changes) {
     if (clock == null && changes.size() == 1) {
@@ -41,6 +41,16 @@ public final class ReplacedTimes {
                 ? raiseCellTime(row, loser.columnId(), time)
                 : raiseDeletedTime(row, loser.columnId(), time);
       }
+    }
+    Timestamp insertTime = source.insertTime();
+    // The INSERT of a missing row names a DELETE instead of an INSERT.
+    if (insertTime != null
+        && !insertTime.isAfter(row.deleteTime())
+        && isWriteTime(source.insertReplacedTime())
+        && !source.insertReplacedTime().equals(source.deleteTime())
+        && source.cells().stream()
+            .noneMatch(cell -> ReplacedTime.isMissingRow(cell.replacedTime()))) {
+      row = raiseDeletedTime(row, SiteWrite.INSERT_COLUMN_ID, source.insertReplacedTime());
     }
     if (source.deleteTime() != null && row.deleteTime() != null) {
       Timestamp rowTime = source.deletedRow().rowTime();
