@@ -20,11 +20,13 @@ import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.row.SpooledCells;
 import io.syncline.storage.row.ValueSpool;
 import io.syncline.storage.schema.ReplicaSchema;
 import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -59,10 +61,10 @@ final class SnapshotCrossCheck {
   private boolean hasCommonHistory;
 
   /** The rows that a depot should check against its log. */
-  private final Map<RowReference, List<Dispute>> disputesByRow = new TreeMap<>();
+  private final Map<RowReference, SpooledDisputes> disputesByRow = new TreeMap<>();
 
   /** This site's states of the rows that the snapshot lacks without a tombstone. */
-  private final Map<RowReference, RowState> missingRows = new TreeMap<>();
+  private final Map<RowReference, SpooledRow> missingRows = new TreeMap<>();
 
   /**
    * This site's value of a cell, and the snapshot's.
@@ -70,6 +72,12 @@ final class SnapshotCrossCheck {
    * @param isRestored whether the site shows {@code value} after the load, instead of holding it
    */
   private record Dispute(Value value, Cell replacement, boolean isRestored) {}
+
+  /** The components of one row's disputes. Both cell lists have the same order. */
+  private record SpooledDisputes(
+      SpooledCells ownCells, SpooledCells replacements, BitSet restoredColumnIds) {}
+
+  private record SpooledRow(RowState stateWithoutCells, SpooledCells cells) {}
 
   /** Use an instance for one load. */
   SnapshotCrossCheck(Replica replica, Clock clock) {
@@ -169,8 +177,10 @@ final class SnapshotCrossCheck {
               && states.containsRow(table, row.key())
               && !snapshotStates.containsRow(snapshotTable, row.key())
               && (other.isVisible() || other.deleteTime() == null)) {
-            missingRows.put(row, spool.addValues(state));
-            disputesByRow.put(row, List.of());
+            missingRows.put(
+                row,
+                new SpooledRow(state.withCells(List.of()), new SpooledCells(state.cells(), spool)));
+            disputesByRow.put(row, spoolDisputes(List.of()));
           } else if (state.isVisible() && other.isVisible()) {
             compareCells(row, state, other, states.findUnsealedEdits(row), history);
           }
@@ -198,6 +208,8 @@ final class SnapshotCrossCheck {
       RowState other,
       @Nullable RowState edits,
       CommonHistory history) {
+    List<Dispute> disputes = new ArrayList<>();
+    boolean isRowDisputed = false;
     for (Cell cell : state.cells()) {
       Column column = catalog.getTable(row.tableId()).getColumn(cell.columnId());
       Cell otherCell = other.findCell(cell.columnId());
@@ -217,9 +229,25 @@ final class SnapshotCrossCheck {
               && cell.timestamp().clock() != 0
               && cell.timestamp().equals(otherCell.timestamp());
       if (isComparable && (hasCommonHistory || isDated)) {
-        addDispute(row, cell, otherCell, history);
+        isRowDisputed = true;
+        addDispute(row, cell, otherCell, history, disputes);
       }
     }
+    if (isRowDisputed) {
+      disputesByRow.put(row, spoolDisputes(disputes));
+    }
+  }
+
+  private SpooledDisputes spoolDisputes(List<Dispute> disputes) {
+    BitSet restoredColumnIds = new BitSet();
+    disputes.forEach(
+        dispute -> restoredColumnIds.set(dispute.replacement.columnId(), dispute.isRestored));
+    return new SpooledDisputes(
+        new SpooledCells(
+            disputes.stream().map(dispute -> dispute.replacement.withValue(dispute.value)).toList(),
+            spool),
+        new SpooledCells(disputes.stream().map(Dispute::replacement).toList(), spool),
+        restoredColumnIds);
   }
 
   /**
@@ -242,8 +270,8 @@ final class SnapshotCrossCheck {
     return time.siteId() == 0 && time.clock() != 0;
   }
 
-  private void addDispute(RowReference row, Cell cell, Cell other, CommonHistory history) {
-    List<Dispute> disputes = disputesByRow.computeIfAbsent(row, unused -> new ArrayList<>());
+  private void addDispute(
+      RowReference row, Cell cell, Cell other, CommonHistory history, List<Dispute> disputes) {
     Timestamp time = cell.timestamp().clock() == 0 ? other.timestamp() : cell.timestamp();
     // A clone can write another value with the same timestamp, and the greater one wins.
     boolean canLoseTie =
@@ -270,13 +298,18 @@ final class SnapshotCrossCheck {
   }
 
   private void holdValues(RowReference row) {
-    RowState missingRow = missingRows.get(row);
+    SpooledRow missingRow = missingRows.get(row);
     if (missingRow != null) {
-      new HeldValues(database).holdRow(catalog.getTable(row.tableId()), missingRow);
-    }
-    for (Dispute dispute : Objects.requireNonNull(disputesByRow.get(row))) {
       new HeldValues(database)
-          .holdValue(row, dispute.value, dispute.replacement, HeldValues.SNAPSHOT_NAME);
+          .holdRow(
+              catalog.getTable(row.tableId()),
+              missingRow.stateWithoutCells.withCells(missingRow.cells.readCells()));
+    }
+    SpooledDisputes disputes = Objects.requireNonNull(disputesByRow.get(row));
+    Iterator<Cell> replacements = disputes.replacements.readCells().iterator();
+    for (Cell cell : disputes.ownCells.readCells()) {
+      new HeldValues(database)
+          .holdValue(row, cell.requireValue(), replacements.next(), HeldValues.SNAPSHOT_NAME);
     }
   }
 
@@ -302,9 +335,10 @@ final class SnapshotCrossCheck {
         database.callInSnapshot(() -> RowVersion.readVersion(database, table, row.key()));
     List<Value> heldValues = new HeldValues(database).restoreValues(loaded).values();
     List<Value> values = loaded.values() == null ? null : new ArrayList<>(loaded.values());
-    for (Dispute dispute : Objects.requireNonNull(disputesByRow.get(row))) {
-      int index = table.getCellColumns().indexOf(table.getColumn(dispute.replacement.columnId()));
-      if (dispute.isRestored && values != null && heldValues != null) {
+    for (int columnId :
+        Objects.requireNonNull(disputesByRow.get(row)).restoredColumnIds.stream().toArray()) {
+      int index = table.getCellColumns().indexOf(table.getColumn(columnId));
+      if (values != null && heldValues != null) {
         values.set(index, heldValues.get(index));
       }
     }
