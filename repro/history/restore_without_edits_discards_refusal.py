@@ -12,11 +12,15 @@ from fleet import Fleet, run_scenario
 from history.support import DAY_S, HOUR_S, check_later_edit_wins, commit_edits, create_stopped_fleet, run_sync
 
 
-def restore_with_empty_outbox(fleet: Fleet, is_control: bool) -> None:
+def restore_with_empty_outbox(fleet: Fleet, is_control: bool, has_backup_edit: bool = False) -> None:
     clocks = create_stopped_fleet(fleet)
     fleet.start_server("hq")
     run_sync(fleet, "a")
+    if has_backup_edit:
+        clocks.execute_sql("b", "UPDATE job SET note = 'in the backup' WHERE id = 2")
     fleet.run_command("backup", "b", fleet.root / "b.backup")
+    if has_backup_edit:
+        run_sync(fleet, "b")
     clocks.reboot_machine("b", 2 * HOUR_S)
     if is_control:
         clocks.execute_sql("b", "UPDATE job SET note = 'unrelated' WHERE id = 2")
@@ -28,4 +32,5 @@ def restore_with_empty_outbox(fleet: Fleet, is_control: bool) -> None:
     check_later_edit_wins(fleet, "b")
 
 
-run_scenario(restore_with_empty_outbox)
+if __name__ == "__main__":
+    run_scenario(restore_with_empty_outbox)

@@ -24,7 +24,7 @@ def sync_ignored_updates(fleet: Fleet, is_control: bool) -> None:
         f"UPDATE OR IGNORE photo SET title = iif(id % 1000, NULL, 'new'), content = zeroblob({10 if is_control else 10_000})",
     )
     environment = os.environ | {"JAVA_OPTS": "-Xmx128m -Xmn12m"}
-    command = ["timeout", "-s", "KILL", "300", fleet.launcher, "sync", fleet.root / "laptop"]
+    command = ["timeout", "-s", "KILL", "45", fleet.launcher, "sync", fleet.root / "laptop"]
     result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, env=environment)
     check_equal(result.returncode, 0, f"exit code of sync ({result.stderr})")
     fleet.add_devices("reader")

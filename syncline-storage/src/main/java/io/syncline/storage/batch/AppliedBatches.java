@@ -233,11 +233,6 @@ public final class AppliedBatches {
             .allMatch(entry -> otherChain.containsHash(entry.hash()));
   }
 
-  /** Returns whether the write at {@code time} is known to precede {@code schemaVersion}. */
-  public boolean precedesVersion(Timestamp time, int schemaVersion) {
-    return readChain(time.siteId()).findVersion(time.clock()).orElse(schemaVersion) < schemaVersion;
-  }
-
   public long getMaxClock(int siteId) {
     return readChain(siteId).getMaxClock();
   }

@@ -50,6 +50,16 @@ final class OutboxTransfer {
     return true;
   }
 
+  /** Replaces the clock events by those of {@code source}. Needs both outboxes empty. */
+  static void replaceClockEvents(Database database) {
+    database.execute("DELETE FROM main._syncline_clock_event");
+    database.execute(
+        "INSERT INTO main._syncline_clock_event SELECT NULL, ?, "
+            + EVENT_COLUMNS
+            + " FROM source._syncline_clock_event ORDER BY id",
+        database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE));
+  }
+
   private static boolean hasSourceWrites(Database database) {
     return database.queryLong(
             "SELECT 1 FROM source._syncline_outbox WHERE " + RecordKind.IS_START_SQL + " LIMIT 1")

@@ -195,6 +195,12 @@ public final class ReplicaSalvage {
             .getSealedBatches()
             .listMissing(target.getAppliedVector(), 0, 1)
             .isEmpty()) {
+      if (target.getOutbox().isEmpty()
+          && hasCopyAllBatches()
+          && !copy.isAnyDamaged("_syncline_clock_event")) {
+        attachCopy();
+        database.runInTransaction(() -> OutboxTransfer.replaceClockEvents(database));
+      }
       return;
     }
     if (!targetSchema.findDrift().isEmpty()) {

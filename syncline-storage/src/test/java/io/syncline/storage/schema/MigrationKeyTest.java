@@ -166,20 +166,6 @@ class MigrationKeyTest {
         .matches(key -> KeyLayout.isKeyOfSite(key, 0));
   }
 
-  @Test
-  void lateDeleteDoesNotShiftRefilledKeys() {
-    createStateTable("");
-    fleet.laptop.getSchema().setPin(fleet.laptop.getSchema().getVersion());
-    fleet.migrate("DELETE FROM state");
-    fleet.editRows(fleet.laptop, "DELETE FROM state WHERE id = 1");
-    fleet.syncAll();
-    fleet.laptop.getSchema().clearPin();
-    fleet.migrate("ALTER TABLE state RENAME TO phase");
-    fleet.migrate("INSERT INTO phase(name) VALUES ('Open')");
-
-    assertRows("SELECT id FROM phase", "1");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {

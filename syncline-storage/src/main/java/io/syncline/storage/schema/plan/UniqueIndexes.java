@@ -161,8 +161,9 @@ final class UniqueIndexes {
   private static boolean hasSameDefinition(
       SqlStatement statement, SchemaObject index, List<IndexColumn> columns) {
     List<String> words = listDefinitionWords(statement);
+    List<String> columnWords = words.subList(words.indexOf("(") + 1, words.size());
     return listDefinitionWords(index.parseSql()).containsAll(words)
-        && columns.stream().allMatch(column -> words.contains(foldCase(column.name())));
+        && columns.stream().allMatch(column -> columnWords.contains(foldCase(column.name())));
   }
 
   private static List<String> listDefinitionWords(SqlStatement index) {

@@ -6,12 +6,10 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
-import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.capture.KeyLayout;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.ReplicaSchema;
@@ -116,49 +114,25 @@ final class DeletedKeys {
 
   /**
    * Returns whether an earlier migration cleared {@code table}, and the table has neither a row nor
-   * a tombstone from that version or a later one, nor that of a late INSERT.
+   * a tombstone that headquarters lacked then, which can hide a later row of its key.
    */
   boolean hasReleasedKeys(Table table) {
     Migration migration = history.findClearingMigration(table).orElse(null);
     if (migration == null || hasRows(database, table)) {
       return false;
     }
-    Map<Integer, Timestamp> lastDeletesBySiteId = new HashMap<>();
     ResidualEffects effects = migration.getResidualEffects();
-    AtomicBoolean hasLateInsert = new AtomicBoolean();
+    AtomicBoolean hasLateDelete = new AtomicBoolean();
     new RowClocks(database)
         .forEachClock(
             table,
             clock -> {
               Timestamp time = clock.deleteTime();
-              if (time == null || !effects.isLate(time.siteId(), time.clock())) {
-                return;
-              }
-              if (!isInsertedBeforeClearing(table, clock, effects)) {
-                hasLateInsert.set(true);
-              }
-              if (time.isAfter(lastDeletesBySiteId.get(time.siteId()))) {
-                lastDeletesBySiteId.put(time.siteId(), time);
+              if (time != null && effects.isLate(time.siteId(), time.clock())) {
+                hasLateDelete.set(true);
               }
             });
-    AppliedBatches batches = new AppliedBatches(database);
-    return !hasLateInsert.get()
-        && lastDeletesBySiteId.values().stream()
-            .allMatch(time -> batches.precedesVersion(time, migration.getVersion()));
-  }
-
-  /**
-   * Returns whether headquarters had the INSERT of the row of {@code tombstone} when it computed
-   * {@code effects}. If that INSERT has no timestamp, the migration must have deleted its key.
-   */
-  private static boolean isInsertedBeforeClearing(
-      Table table, RowState tombstone, ResidualEffects effects) {
-    Timestamp insertTime = tombstone.deletedRow().rowTime();
-    if (insertTime.clock() != 0 && insertTime.siteId() != 0) {
-      return !effects.isLate(insertTime.siteId(), insertTime.clock());
-    }
-    return effects.tables().stream()
-        .anyMatch(use -> use.tableId() == table.getId() && use.keys().contains(tombstone.key()));
+    return !hasLateDelete.get();
   }
 
   /** Lets the script assign the deleted keys of {@code tableName} again. */
