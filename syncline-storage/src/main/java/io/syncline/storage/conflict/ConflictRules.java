@@ -479,7 +479,7 @@ final class ConflictRules {
     Timestamp insertTime = deleted.getReplacedTime(INSERT_COLUMN_ID);
     return isSnapshot
             && cell.timestamp().isAfter(columnTime)
-            && insertTime.isAfter(cell.timestamp())
+            && !cell.timestamp().isAfter(insertTime)
         ? insertTime
         : columnTime;
   }
@@ -487,11 +487,7 @@ final class ConflictRules {
   /** The author of the DELETE can have had the column only under another id. */
   private Timestamp findColumnTime(DeletedRow deleted, Cell cell) {
     int columnId = cell.columnId();
-    if (deleted
-        .columnTimes()
-        .contains(new DeletedRow.ColumnTime(INSERT_COLUMN_ID, cell.timestamp()))) {
-      return cell.timestamp(); // A superseded DELETE removed the INSERT of this cell.
-    } else if (!isTransformed(table, columnId)) {
+    if (!isTransformed(table, columnId)) {
       return deleted.getReplacedTime(columnId);
     }
     return deleted.columnTimes().stream()
