@@ -3,14 +3,17 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.syncline</groupId>
   <artifactId>syncline-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Syncline</name>
   <description>An offline-first SQL database on plain SQLite files.</description>
 
   <modules>
     <module>syncline-core</module>
+    <module>syncline-pages</module>
     <module>syncline-storage</module>
+    <module>syncline-planner</module>
+    <module>syncline-storage-tests</module>
     <module>syncline-sync</module>
     <module>syncline-driver</module>
     <module>syncline-jdbc</module>
@@ -22,8 +25,12 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- Surefire starts one test JVM per four cores, and at least one. -->
-    <forkCount>0.25C</forkCount>
+    <!-- Surefire starts up to one test JVM per core. -->
+    <forkCount>1C</forkCount>
+    <!-- The quick tier: every test without @Tag("full"). -->
+    <excludedGroups>full</excludedGroups>
+    <!-- The optimizing compiler does not pay off in its short runs. See journal/test-tiers.md. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-sources/.*</errorprone.flags>
   </properties>
@@ -131,7 +138,7 @@
             <java>
               <includes>
                 <include>src/*/java/**/*.java</include>
-                <include>repro/**/*.java</include>
+                <include>tests/system/**/*.java</include>
               </includes>
               <googleJavaFormat>
                 <version>1.28.0</version>
@@ -144,6 +151,28 @@
   </build>
 
   <profiles>
+    <!-- The full tier: exactly the tests that the quick tier omits. -->
+    <profile>
+      <id>full</id>
+      <properties>
+        <groups>full</groups>
+        <excludedGroups/>
+        <argLine/>
+      </properties>
+    </profile>
+    <!-- A test that -Dtest names runs whatever its tier. -->
+    <profile>
+      <id>named-tests</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups/>
+        <argLine/>
+      </properties>
+    </profile>
     <!-- Formatter check and Error Prone on all code, NullAway on the source. -Dquick skips them. -->
     <profile>
       <id>lint</id>

@@ -3,7 +3,8 @@
 set -euo pipefail
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
-tar -xzf "$(dirname "$0")"/../syncline-distribution/target/syncline-*.tar.gz -C "$directory"
+archive=$(ls -t "$(dirname "$0")"/../syncline-distribution/target/syncline-*.tar.gz | head -n 1)
+tar -xzf "$archive" -C "$directory"
 cd "$directory"
 mv syncline-* first
 

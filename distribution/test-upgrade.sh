@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Upgrades a fleet that the previous release wrote, one site at a time, and checks that it converges.
+# Upgrades a fleet that an earlier release wrote, one site at a time, and checks that it converges.
+# Release 0.3.0 must keep syncing meanwhile. Earlier ones must be refused, and keep their edits.
 # Usage: test-upgrade.sh PREVIOUS_LAUNCHER CURRENT_LAUNCHER [FIRST_PORT]
 set -euo pipefail
 old=$(realpath "$1")
@@ -27,9 +28,13 @@ upgrade_server() {
   start_server "$new" "$1"
 }
 
+query_site() {
+  sqlite3 -cmd '.timeout 60000' "$1/data.db" "$2"
+}
+
 insert_row() {
   row_count=$((row_count + 1))
-  sqlite3 -cmd '.timeout 60000' "$1/data.db" "INSERT INTO job(title, euros) VALUES ('$1 $row_count', 1.25)"
+  query_site "$1" "INSERT INTO job(title, ${2:-euros}) VALUES ('$1 $row_count', ${3:-1.25})"
 }
 
 expect_failure() {
@@ -39,6 +44,59 @@ expect_failure() {
   grep "$expected_text" <<<"$output" || { echo "unexpected failure: $output" && exit 1; }
 }
 
+publish_migration() {
+  echo "$3" >"migrations/$2.sql"
+  "$1" migrate hq migrations --yes
+}
+
+publish_transform() {
+  publish_migration "$new" V4__cents \
+    'ALTER TABLE job ADD cents INTEGER; UPDATE job SET cents = euros * 100; ALTER TABLE job DROP euros'
+}
+
+publish_key_change() {
+  publish_migration "$new" V5__part_key 'CREATE TABLE new_part(code TEXT PRIMARY KEY);
+    INSERT INTO new_part SELECT code FROM part; DROP TABLE part; ALTER TABLE new_part RENAME TO part'
+}
+
+upgrade_mixed_fleet() {
+  "$new" sync early
+  for server in north hq; do
+    upgrade_server $server
+    for site in hq north south early late; do insert_row $site; done
+    "$new" sync early --depot "127.0.0.1:${ports[$server]}"
+    "$old" sync late --depot "127.0.0.1:${ports[$server]}"
+    [ "$(query_site late "SELECT count(*) FROM job WHERE title = 'early $((row_count - 1))'")" = 1 ]
+  done
+  publish_transform
+  for site in south late; do "$old" sync $site; done
+  [ "$(query_site late 'SELECT DISTINCT cents FROM job')" = 125 ]
+
+  expect_failure 'have not reported release .*: south,pinned;' "$new" raise-level hq --past late
+  "$new" raise-level hq --past south,pinned,late
+  publish_key_change
+  insert_row early
+  for site in late south; do insert_row $site cents 125; done
+  "$new" sync early
+  expect_failure 'upgrade the depot' "$new" sync early --depot "127.0.0.1:${ports[south]}"
+  expect_failure 'its own edits were delivered' "$old" sync late --depot "127.0.0.1:${ports[hq]}"
+  for site in late south; do
+    [ "$(query_site $site 'SELECT schema_version, sum(id) FROM syncline_status, part')" = '4|3' ]
+  done
+  upgrade_server south
+}
+
+upgrade_refused_fleet() {
+  expect_failure 'syncs only with 0.3.0 or later' "$new" sync early
+  for server in north hq south; do
+    upgrade_server $server
+    for site in hq north south early late; do insert_row $site; done
+  done
+  expect_failure 'upgrade Syncline on late' "$old" sync late
+  publish_transform
+  publish_key_change
+}
+
 mkdir migrations
 echo 'CREATE TABLE job(id INTEGER PRIMARY KEY, title TEXT UNIQUE, euros REAL)' >migrations/V1__job.sql
 echo "CREATE TABLE part(id INTEGER PRIMARY KEY, code TEXT); INSERT INTO part VALUES (1, 'P1'), (2, 'P2')" \
@@ -46,42 +104,31 @@ echo "CREATE TABLE part(id INTEGER PRIMARY KEY, code TEXT); INSERT INTO part VAL
 "$old" init hq
 "$old" migrate hq migrations --yes
 start_server "$old" hq
-for site in north:depot south:depot early:device late:device; do
+for site in north:depot south:depot early:device pinned:device late:device; do
   "$old" enroll hq --name "${site%:*}" --role "${site#*:}" --depot "127.0.0.1:${ports[hq]}" --output credentials
   "$old" join "${site%:*}" --credentials credentials
   rm credentials
 done
 start_server "$old" north
 start_server "$old" south
-for site in hq north south early late; do insert_row $site; done
-"$old" sync early
-insert_row early
-
+"$old" pin pinned 2
+publish_migration "$old" V3__note 'ALTER TABLE job ADD note TEXT'
+for site in hq north south early pinned late; do insert_row $site; done
+query_site hq "UPDATE job SET note = 'held' WHERE title = 'hq 1'"
+for site in hq early pinned; do "$old" sync $site; done
+[ "$(query_site pinned 'SELECT quarantined_edit_count FROM syncline_status')" -gt 0 ]
+for site in early pinned; do insert_row $site; done
 expect_failure 'while an earlier release uses it' "$new" status north
-expect_failure 'upgrade the depot' "$new" sync early
-for server in north hq; do
-  upgrade_server $server
-  for site in hq north south early late; do insert_row $site; done
-  "$new" sync early
-done
 
-echo 'ALTER TABLE job ADD cents INTEGER; UPDATE job SET cents = euros * 100; ALTER TABLE job DROP euros' \
-  >migrations/V3__cents.sql
-echo 'CREATE TABLE new_part(code TEXT PRIMARY KEY); INSERT INTO new_part SELECT code FROM part;
-  DROP TABLE part; ALTER TABLE new_part RENAME TO part' >migrations/V4__part_key.sql
-"$new" migrate hq migrations --yes
-expect_failure 'its own edits were delivered' "$old" sync late
-insert_row south
-for site in late south; do
-  [ "$(sqlite3 -cmd '.timeout 60000' $site/data.db 'SELECT schema_version, sum(id) FROM syncline_status, part')" = '2|3' ]
-done
-upgrade_server south
-"$new" sync south
-"$new" fleet hq
-insert_row late
-for site in late early hq north south; do
+if [ "$("$old" --version)" = 'syncline 0.3.0' ]; then upgrade_mixed_fleet; else upgrade_refused_fleet; fi
+
+insert_row pinned
+"$new" unpin pinned
+for site in south north late pinned early; do "$new" sync $site; done
+until "$new" fleet hq --json | grep -Eq '"feature_level" *: *4'; do ((SECONDS < 900)) || exit 1; done
+for site in late pinned early hq north south; do
   "$new" sync $site
-  [ "$(sqlite3 $site/data.db 'SELECT count(*) FROM job WHERE cents = 125')" = $row_count ]
-  [ "$(sqlite3 $site/data.db 'SELECT * FROM part ORDER BY code' | xargs)" = 'P1 P2' ]
+  [ "$(query_site $site 'SELECT count(*), max(note) FROM job WHERE cents = 125')" = "$row_count|held" ]
+  [ "$(query_site $site 'SELECT * FROM part ORDER BY code' | xargs)" = 'P1 P2' ]
 done
 echo "Every site has all $row_count rows."

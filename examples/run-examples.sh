@@ -30,7 +30,7 @@ start_depot() {
 }
 
 mvn -B -q -f "$examples/../pom.xml" -Dquick -Dmaven.test.skip=true -pl syncline-jdbc -am install
-rm -rf "$examples"/work-orders-{java,spring}/target # Maven would keep a jar with the previous build of the driver.
+rm -rf "$examples"/work-orders-*/target # Maven would keep a jar with the previous build of the driver.
 mvn -B -q -f "$examples/work-orders-java/pom.xml" package
 mvn -B -q -f "$examples/work-orders-spring/pom.xml" package
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.syncline</groupId>
     <artifactId>syncline-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>syncline-core</artifactId>
 
@@ -18,6 +18,12 @@
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-javalite</artifactId>
       <version>${protobuf.version}</version>
+    </dependency>
+    <dependency>
+      <!-- Reads the raw monotonic clock. It is loaded only once a clock error has been seen. -->
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.17.0</version>
     </dependency>
   </dependencies>
 

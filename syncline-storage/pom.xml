@@ -4,25 +4,15 @@
   <parent>
     <groupId>io.syncline</groupId>
     <artifactId>syncline-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>syncline-storage</artifactId>
 
   <dependencies>
     <dependency>
       <groupId>io.syncline</groupId>
-      <artifactId>syncline-core</artifactId>
+      <artifactId>syncline-pages</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.xerial</groupId>
-      <artifactId>sqlite-jdbc</artifactId>
-      <version>3.54.1.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-      <version>2.0.20</version>
     </dependency>
   </dependencies>
 </project>

@@ -4,14 +4,14 @@
   <parent>
     <groupId>io.syncline</groupId>
     <artifactId>syncline-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>syncline-sync</artifactId>
 
   <dependencies>
     <dependency>
       <groupId>io.syncline</groupId>
-      <artifactId>syncline-storage</artifactId>
+      <artifactId>syncline-planner</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

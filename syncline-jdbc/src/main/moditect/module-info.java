@@ -5,6 +5,7 @@ module io.syncline.jdbc {
   requires jdk.management;
   requires jdk.unsupported;
   requires com.github.luben.zstd_jni;
+  requires com.sun.jna;
   requires org.bouncycastle.provider;
   requires org.slf4j;
 

@@ -2,7 +2,7 @@ package io.syncline.cli;
 
 import com.github.luben.zstd.util.Native;
 import io.syncline.cli.output.Logging;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sync.transport.NettyRuntime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

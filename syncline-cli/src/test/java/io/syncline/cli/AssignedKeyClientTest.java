@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +35,7 @@ class AssignedKeyClientTest {
 
   /** JavaScript clients convert each key to a double. */
   @Test
+  @Tag("full")
   void keyIdentifiesItsRowAfterConversionToDouble() {
     StringBuilder script = new StringBuilder("BEGIN;");
     for (int number = 0; number < 200; number++) {
@@ -66,6 +68,7 @@ class AssignedKeyClientTest {
   }
 
   @Test
+  @Tag("full")
   void restoredLaptopOverwritesNoRowSilentlyAfterInsertWithFastClock() {
     fleet
         .getCluster()

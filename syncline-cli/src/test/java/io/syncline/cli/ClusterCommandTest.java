@@ -6,11 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.syncline.cli.cluster.LocalCluster;
 import io.syncline.cli.command.InProcessCommand;
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("full")
 class ClusterCommandTest {
   @Test
   void startsRestartsAndStopsOneProcessPerNode(@TempDir Path root) {

@@ -6,10 +6,12 @@ import io.syncline.cli.process.SynclineLauncher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Collection with real processes, on a laptop that keeps no history. */
+@Tag("full")
 class CollectionCommandTest {
   private static final String JOBS_SQL = "SELECT group_concat(id || state) FROM job";
 

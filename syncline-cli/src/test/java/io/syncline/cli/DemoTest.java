@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.cli.command.InProcessCommand;
 import io.syncline.cli.process.CommandResult;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("full")
 class DemoTest {
   @Test
   void passesEveryCheck() {

@@ -13,10 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs a depot with fewer file descriptors than there are idle connections to it. */
+@Tag("full")
 class DescriptorLimitTest {
   private static final Path PRLIMIT = Path.of("/usr/bin/prlimit");
   private static final int MAX_DESCRIPTOR_COUNT = 1_024;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.cli.admin.AdminToken;
 import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -17,10 +17,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the commands and the admin endpoints of a running depot report about failures. */
+@Tag("full")
 class FailureReportTest {
   private static final String SCHEMA = "CREATE TABLE job(id TEXT PRIMARY KEY, serial TEXT UNIQUE)";
 
@@ -85,13 +87,32 @@ class FailureReportTest {
   }
 
   @Test
-  void fleetReportOmitsRowKeyOfFailedMerge() throws IOException {
+  void fleetReportOmitsRowKeyOfFailedTrigger() throws IOException {
     fleet.addDevices("ben");
     restartWithAdminServer();
     for (String name : List.of(HEADQUARTERS, "ben")) {
       fleet.executeDirectly(
           name,
           "CREATE TRIGGER local_veto BEFORE INSERT ON job BEGIN SELECT RAISE(ABORT, NEW.id); END");
+    }
+    fleet.executeDirectly("ana", "INSERT INTO job(id) VALUES ('customer-4711')");
+    fleet.syncDevices("ana");
+    fleet.tryCommand("sync", "ben");
+
+    waitForText("fleet.json", "local_veto");
+    assertThat(readEndpoint("fleet.json")).doesNotContain("customer-4711");
+  }
+
+  @Test
+  void fleetReportOmitsErrorTextOfFailedMerge() throws IOException {
+    fleet.addDevices("ben");
+    restartWithAdminServer();
+    for (String name : List.of(HEADQUARTERS, "ben")) {
+      fleet.executeDirectly(
+          name,
+"""
+BEGIN; CREATE INDEX local_veto ON job(abs(id)); PRAGMA writable_schema = ON;
+UPDATE sqlite_schema SET sql = replace(sql, 'abs', '"customer-4711"') WHERE name = 'local_veto'; COMMIT""");
     }
     fleet.executeDirectly("ana", "INSERT INTO job(id) VALUES ('customer-4711')");
     fleet.syncDevices("ana");

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Runs nodes under a file size limit, which fails a write as a full disk does. The limit rises in
  * steps, so that each step fails later: in the log, a WAL, a checkpoint or an output file.
  */
+@Tag("full")
 class FullDiskTest {
   private static final Path PRLIMIT = Path.of("/usr/bin/prlimit");
 

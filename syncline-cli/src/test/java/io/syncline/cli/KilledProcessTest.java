@@ -7,8 +7,8 @@ import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
@@ -17,10 +17,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kills a device or its depot inside a merge, and at points spread over the duration of a sync. */
+@Tag("full")
 class KilledProcessTest {
   private static final int KILL_COUNT = 5;
   private static final int ROWS_PER_ROUND = 10_000;
@@ -100,7 +102,10 @@ class KilledProcessTest {
     assertConverged();
   }
 
-  /** Makes a merge on {@code siteName} loop for ever after half of the author's new rows. */
+  /**
+   * Makes a merge on {@code siteName} stall after half of the author's new rows. Each iteration is
+   * so slow that only the limit of 10 s of CPU time ends it.
+   */
   private void stallMergeAt(String siteName, String authorName) {
     fleet.executeDirectly(
         siteName,
@@ -108,7 +113,7 @@ class KilledProcessTest {
             """
         CREATE TRIGGER local_stall AFTER INSERT ON visit WHEN NEW.id = '%s-%d-%d' BEGIN
           SELECT (WITH RECURSIVE endless(n) AS (SELECT 1 UNION ALL SELECT n FROM endless)
-            SELECT count(*) FROM endless);
+            SELECT sum(length(randomblob(100000))) FROM endless);
         END""",
             authorName, roundCount, ROWS_PER_ROUND / 2));
   }

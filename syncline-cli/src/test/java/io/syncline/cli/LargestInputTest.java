@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("full")
 class LargestInputTest {
   /** Each control character takes four characters as text, and six as JSON. */
   private static final String LARGE_TEXT = "printf('%.8000000c', char(1))";

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,6 +21,7 @@ class LateEditTest {
   @TempDir Path root;
 
   @Test
+  @Tag("full")
   void carriesOfflineEditsThroughRecodingBackfillAndRebuild() throws IOException {
     try (TestFleet fleet = new TestFleet(root, SCHEMA)) {
       fleet.addDevices("ana");
@@ -59,8 +61,13 @@ class LateEditTest {
             .isEqualTo("2,3");
         assertThat(fleet.queryValue(site, "PRAGMA user_version")).as(site).isEqualTo("8");
       }
-      assertThat(fleet.runCommand("quarantine", "ana").standardOutput())
-          .contains("missed_migration");
+      TestFleet.waitUntil(
+          "headquarters corrects the second copy",
+          () ->
+              fleet
+                  .queryValue(
+                      HEADQUARTERS, "SELECT group_concat(cents ORDER BY id) FROM job_backup")
+                  .equals("9999,2000,525"));
     }
   }
 

@@ -10,14 +10,15 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
-import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.sqlite.Collation;
 
 /** What {@code sync}, {@code status} and {@code repair} do after another client's DDL. */
+@Tag("full")
 class RepairTest {
   private static final String SCHEMA =
       """
@@ -136,17 +138,16 @@ class RepairTest {
   }
 
   @Test
-  void localTriggerThatFailsMergesIsNamed() {
+  void failingLocalTriggerIsNamedAndBlocksNoMerge() {
     fleet.executeDirectly(
         "ana",
         "CREATE TRIGGER local_veto BEFORE UPDATE ON job BEGIN SELECT RAISE(ABORT, 'no'); END");
     fleet.runCommand("sql", "ben", "UPDATE job SET title = 'new'");
     fleet.syncDevices("ben");
 
-    assertThat(fleet.tryCommand("sync", "ana").checkExitCode(1).standardError())
-        .contains("local_veto");
-    assertThat(fleet.tryCommand("repair", "ana").checkExitCode(1).standardOutput())
-        .contains("local_veto");
+    assertThat(fleet.runCommand("sync", "ana").standardError()).contains("local_veto");
+    assertThat(fleet.runCommand("status", "ana").standardOutput()).contains("local_veto");
+    assertConverged("a 01067 new,b 10115 new,c 04109 new");
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +38,7 @@ class RunbookTest {
   }
 
   @Test
+  @Tag("full")
   void deadDepotIsReplacedAndGetsItsLastEditsAgain() {
     fleet.addDepot("north");
     waitUntilSynced("ana", "north");
@@ -91,6 +93,7 @@ class RunbookTest {
   }
 
   @Test
+  @Tag("full")
   void skippingALostBatchReleasesItsSuccessor() {
     String backupFile = root.resolve("headquarters.backup").toString();
     fleet.runCommand("backup", HEADQUARTERS, backupFile);
@@ -124,6 +127,7 @@ class RunbookTest {
   }
 
   @Test
+  @Tag("full")
   void fleetMarksVoters() {
     assertThat(listVoters()).isEmpty();
 
@@ -141,6 +145,7 @@ class RunbookTest {
   }
 
   @Test
+  @Tag("full")
   void lostHeadquartersIsRestoredAndCatchesUp() throws IOException {
     fleet.addDepot("north");
     String backupFile = root.resolve("headquarters.backup").toString();
@@ -160,6 +165,7 @@ class RunbookTest {
   }
 
   @Test
+  @Tag("full")
   void restoredHeadquartersWithoutVoterPublishesOnlyAfterEverySiteHasSynced() throws IOException {
     String backupFile = root.resolve("headquarters.backup").toString();
     fleet.runCommand("backup", HEADQUARTERS, backupFile);
@@ -193,6 +199,7 @@ class RunbookTest {
   }
 
   @Test
+  @Tag("full")
   void snapshotOfDepotWithUnloggedEditsComesFromServingDepot() {
     fleet.addDepot("north");
     waitUntilSynced("ana", "north");
@@ -240,6 +247,7 @@ class RunbookTest {
   }
 
   @Test
+  @Tag("full")
   void laptopsAreEnrolledInBulkAndImagedWithoutNetwork() throws IOException {
     insertJob("ana", "imaged");
     fleet.syncDevices("ana");

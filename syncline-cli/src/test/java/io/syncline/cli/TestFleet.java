@@ -10,7 +10,7 @@ import io.syncline.cli.command.InProcessCommand;
 import io.syncline.cli.process.CommandResult;
 import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,8 +7,10 @@ import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.site.OwnRowMonitor;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
+import io.syncline.sync.warmup.JitWarmUp;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,8 @@ final class BackgroundSync implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundSync.class);
 
   private final Site site;
+  private final OwnRowMonitor ownRows;
+  private final JitWarmUp warmUp;
   private final ConflictMonitor conflicts;
   private final NettyRuntime runtime = new NettyRuntime(1);
   private final ListenerQueue listeners = new ListenerQueue();
@@ -35,12 +39,15 @@ final class BackgroundSync implements AutoCloseable {
   BackgroundSync(Site site, ConflictMonitor conflicts) {
     this.conflicts = conflicts;
     this.site = site;
+    ownRows = new OwnRowMonitor(site);
+    warmUp = new JitWarmUp(site, new Relay(), () -> {});
   }
 
   void reportChanges(MergeResult result) {
     MergeResult copy = new MergeResult(); // The caller can still add to its result.
     copy.addResult(result);
     listeners.postChanges(copy);
+    ownRows.requestCheck();
     listeners.postConflictCheck(conflicts);
   }
 
@@ -50,6 +57,10 @@ final class BackgroundSync implements AutoCloseable {
 
   void removeListener(SiteListener listener) {
     listeners.removeListener(listener);
+  }
+
+  synchronized boolean isWatching() {
+    return isWatching;
   }
 
   synchronized void startWatching() {
@@ -92,6 +103,8 @@ final class BackgroundSync implements AutoCloseable {
   public void close() {
     try (listeners;
         site;
+        ownRows;
+        warmUp;
         runtime) {
       stopNode();
     }
@@ -101,7 +114,7 @@ final class BackgroundSync implements AutoCloseable {
     if (node == null) {
       environment =
           new EmbeddedEnvironment(runtime.createEnvironment(site.getClock()), this::reportChanges);
-      node = new DeviceNode(environment, site, SyncSettings.DEFAULT, new Relay());
+      node = new DeviceNode(environment, site, SyncSettings.DEFAULT, warmUp);
     }
     return node;
   }

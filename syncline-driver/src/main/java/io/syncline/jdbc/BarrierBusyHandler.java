@@ -1,7 +1,7 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
-import io.syncline.storage.wal.RestartBarrier;
+import io.syncline.pages.wal.RestartBarrier;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;

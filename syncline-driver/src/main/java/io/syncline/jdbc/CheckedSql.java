@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * One statement that the driver permits, and what it needs from the transaction.
  *
  * @param definition the parsed statement if it is DDL, which is checked again at each execution
+ * @param requestsWriteLock whether the application wrote BEGIN IMMEDIATE or BEGIN EXCLUSIVE
  */
-record CheckedSql(String text, Access access, @Nullable SqlStatement definition) {
+record CheckedSql(
+    String text, Access access, @Nullable SqlStatement definition, boolean requestsWriteLock) {
+  CheckedSql(String text, Access access, @Nullable SqlStatement definition) {
+    this(text, access, definition, false);
+  }
+
   CheckedSql(String text, Access access) {
     this(text, access, null);
   }

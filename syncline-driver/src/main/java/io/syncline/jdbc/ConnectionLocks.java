@@ -1,7 +1,7 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
-import io.syncline.storage.page.file.LockMonitor;
+import io.syncline.pages.file.LockMonitor;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientConnectionException;
@@ -16,11 +16,14 @@ final class ConnectionLocks {
   private static final String INVALID_QUERY_OUTCOME = "the open query can have inconsistent rows";
 
   private final Connection connection;
+  private final SharedSite site;
   private final LockMonitor monitor;
   private final OpenQueries openQueries;
   private long initialLossCount;
 
-  ConnectionLocks(Connection connection, LockMonitor monitor, OpenQueries openQueries) {
+  ConnectionLocks(
+      Connection connection, SharedSite site, LockMonitor monitor, OpenQueries openQueries) {
+    this.site = site;
     this.connection = connection;
     this.monitor = monitor;
     this.openQueries = openQueries;
@@ -76,6 +79,19 @@ final class ConnectionLocks {
           monitor.readLossCount();
           checkNoLoss();
           monitor.checkFiles();
+        });
+  }
+
+  /** Call after a commit of changes, whose pages reach the WAL later than {@link #checkCommit}. */
+  void confirmCommit() throws SQLException {
+    runCheck(
+        "the commit may or may not be stored",
+        () -> {
+          if (monitor.readIndexLossCount() != initialLossCount) {
+            LockMonitor.recordUnlockedWrite(
+                site.getDatabaseFile(), site.getClock().getEpochMillis());
+            throw new SynclineException(LockMonitor.LOCK_LOSS_PROBLEM);
+          }
         });
   }
 

@@ -1,7 +1,7 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.sql.SQLException;

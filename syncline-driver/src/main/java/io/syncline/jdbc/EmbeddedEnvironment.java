@@ -1,9 +1,9 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.LockWaitLimit;
 import io.syncline.storage.Replica;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.storage.sqlite.LockWaitLimit;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.FileWatch;

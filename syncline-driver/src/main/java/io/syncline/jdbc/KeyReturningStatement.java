@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.core.DB;
 
 /**
@@ -93,8 +94,7 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
       return callAndKeepKeys(
           () -> {
             for (Object[] parameters : batchParameters) {
-              batch = parameters;
-              counts.add((long) insertRows());
+              counts.add((long) insertRows(parameters));
             }
             return toArray(counts);
           });
@@ -131,27 +131,32 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
     return GeneratedKeys.createResultSet(keyColumnNames, keyRows);
   }
 
-  /** Repeats {@code call} if it did not compile because a migration has changed the key's names. */
   private <T> T callWithCurrentKey(SqlCall<T> call) throws SQLException {
-    try {
-      return call.call();
-    } catch (SQLException e) {
-      if (e.getErrorCode() != SQLITE_ERROR
-          || !String.valueOf(e.getMessage()).contains("(no such column: ")) {
-        throw e;
-      }
-      KeyedInsert insert =
-          rewriter
-              .call()
-              .filter(current -> !current.statement().text().equals(sql))
-              .orElseThrow(() -> e);
-      sql = insert.statement().text();
-      getDatabase().prepare(this);
-      List<String> names = List.of(pointer.<String[], SQLException>safeRun(DB::column_names));
-      columnCount = names.size();
-      keyColumnNames = names.subList(columnCount - insert.keyColumnCount(), columnCount);
-      return call.call();
+    runIfSchemaChanged(this::prepareForCurrentKey);
+    return call.call();
+  }
+
+  /**
+   * Compiles the statement again, and returns true, if a migration has changed the key's columns.
+   */
+  private boolean prepareForCurrentKey() throws SQLException {
+    KeyedInsert insert = rewriter.call().orElse(null);
+    if (insert == null || insert.statement().text().equals(sql) || isClosed()) {
+      return false;
     }
+    compileSql(insert.statement().text());
+    List<String> names = List.of(pointer.<String[], SQLException>safeRun(DB::column_names));
+    columnCount = names.size();
+    keyColumnNames = names.subList(columnCount - insert.keyColumnCount(), columnCount);
+    return true;
+  }
+
+  /**
+   * Runs the statement with {@code parameters} in the open transaction, and returns the row count.
+   */
+  int insertRows(@Nullable Object[] parameters) throws SQLException {
+    batch = parameters;
+    return insertRows();
   }
 
   private int insertRows() throws SQLException {

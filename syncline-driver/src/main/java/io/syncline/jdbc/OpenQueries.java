@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.core.Codes;
 import org.sqlite.core.CoreResultSet;
 import org.sqlite.core.CoreStatement;
@@ -21,6 +22,8 @@ final class OpenQueries {
   /** A statement's state that sqlite-jdbc shows only to subclasses. */
   interface Query {
     CoreResultSet getRows();
+
+    @Nullable Object[] copyParameters();
 
     /** Returns whether the statement stopped on a row and its result set is not open yet. */
     boolean isResultWaiting();

@@ -2,10 +2,12 @@ package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.file.LockMonitor;
+import io.syncline.pages.sqlite.LockWaitLimit;
+import io.syncline.pages.wal.WalVerifier;
 import io.syncline.storage.Replica;
-import io.syncline.storage.page.file.LockMonitor;
-import io.syncline.storage.sqlite.LockWaitLimit;
-import io.syncline.storage.wal.WalVerifier;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import java.util.function.Function;
@@ -23,13 +25,26 @@ final class SharedDatabase implements AutoCloseable {
   /** A later sample, or the next sync, records what one that times out has seen. */
   private static final long SAMPLE_WAIT_LIMIT_MILLIS = 500;
 
+  /** A seal stores a third copy of the values between two commit points if they exceed 32 MiB. */
+  private static final long COMMIT_POINT_BYTES = 1 << 20;
+
+  /** More records than these get a commit point by their number. */
+  private static final int MAX_MEASURED_RECORD_COUNT = 1_000;
+
   private final Path file;
   private final Clock clock;
+  private final AnchorSchedule anchorSchedule;
   private final WalVerifier walVerifier;
   private final LockMonitor lockMonitor;
+  private final boolean isPartitioned;
 
   /** Guarded by itself. */
   private final Replica writer;
+
+  /** How far the outbox was measured, and its bytes since a commit point. Guarded by the writer. */
+  private long measuredSequence;
+
+  private long bytesSinceCommitPoint;
 
   /** Guarded by {@code this}. */
   private @Nullable Replica reader;
@@ -39,8 +54,11 @@ final class SharedDatabase implements AutoCloseable {
   SharedDatabase(Path directory, Path file, Clock clock) {
     this.file = file;
     this.clock = clock;
+    anchorSchedule = new AnchorSchedule(clock);
     writer = Site.openReplicaOnly(directory, file, clock);
     try {
+      measuredSequence = writer.getOutbox().getLastSequence();
+      isPartitioned = new PartitionStore(writer.getDatabase()).isPartitioned();
       lockMonitor = LockMonitor.startMonitor(file);
     } catch (RuntimeException e) {
       writer.close();
@@ -48,6 +66,10 @@ final class SharedDatabase implements AutoCloseable {
     }
     walVerifier = new WalVerifier(file);
     sampleClock();
+  }
+
+  boolean isPartitioned() {
+    return isPartitioned;
   }
 
   WalVerifier getWalVerifier() {
@@ -74,15 +96,60 @@ final class SharedDatabase implements AutoCloseable {
         lockMonitor.readLossCount(); // Restores the locks of an idle process.
         sampleClock();
         writer.getOutbox().checkpointEditCount();
+        recordCommitPointAfterLargeValues();
         walVerifier.verifyChecksums(); // Leaves few of a merge's frames to the next save.
+      }
+    }
+    while (backUpDueRecords()) {
+      LOGGER.trace("copied outbox records of {}", file);
+    }
+  }
+
+  /** Call it before a write takes the write lock. */
+  void anchorClock() {
+    if (anchorSchedule.claimAnchor()) {
+      synchronized (writer) {
+        if (!isClosed && !lockMonitor.isDatabaseReplaced()) {
+          runClockUpdate(writer.getOutbox()::anchorClock);
+        }
       }
     }
   }
 
+  private void recordCommitPointAfterLargeValues() {
+    long lastSequence = writer.getOutbox().getLastSequence();
+    bytesSinceCommitPoint +=
+        writer
+            .getOutbox()
+            .countBytesAfter(Math.max(measuredSequence, lastSequence - MAX_MEASURED_RECORD_COUNT));
+    measuredSequence = lastSequence;
+    if (bytesSinceCommitPoint >= COMMIT_POINT_BYTES) {
+      writer
+          .getDatabase()
+          .runOptionalTransaction(
+              () -> {
+                writer.getDatabase().execute(Outbox.RECORD_COMMIT_POINT_SQL);
+                bytesSinceCommitPoint = 0;
+              });
+    }
+  }
+
   private void sampleClock() {
+    runClockUpdate(writer.getOutbox()::recordClockSample);
+  }
+
+  /** Runs one step of the outbox's backup, and returns whether another can be due. */
+  private boolean backUpDueRecords() {
+    synchronized (writer) {
+      return !isClosed
+          && !lockMonitor.isDatabaseReplaced()
+          && writer.getOutbox().getBackup().copyDueRecords(clock);
+    }
+  }
+
+  private static void runClockUpdate(Runnable update) {
     try {
-      LockWaitLimit.runWithLimit(
-          () -> SAMPLE_WAIT_LIMIT_MILLIS, writer.getOutbox()::recordClockSample);
+      LockWaitLimit.runWithLimit(() -> SAMPLE_WAIT_LIMIT_MILLIS, update);
     } catch (SynclineException e) {
       LOGGER.warn("cannot record a clock sample; the next one will retry: {}", e.getMessage());
     }
@@ -104,6 +171,7 @@ final class SharedDatabase implements AutoCloseable {
         closeReader();
         if (!lockMonitor.isDatabaseReplaced()) {
           sampleClock();
+          writer.getOutbox().tryBackUpRecords();
         }
       }
     }

@@ -3,12 +3,14 @@ package io.syncline.jdbc;
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.storage.ChangeReporter;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.migration.PinOverride;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.sync.site.PinFile;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
@@ -16,7 +18,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -141,8 +145,14 @@ final class SharedSite {
     if (getDatabase()
         .queryReplica(
             replica ->
-                replica.getSchema().getVersion() == version
-                    && replica.getSchema().getPin().equals(OptionalInt.of(version)))) {
+                replica.getSchema().getApplicationVersion() == version
+                    && replica.getSchema().getVersion()
+                        == replica.getSchema().findCompatibleVersion(version)
+                    && replica
+                        .getSchema()
+                        .getPin()
+                        .equals(OptionalInt.of(replica.getSchema().getVersion()))
+                    && PinOverride.findWarning(replica.getDatabase()).isEmpty())) {
       return;
     }
     try (Replica replica = Replica.open(key.databaseFile, key.clock)) {
@@ -153,9 +163,9 @@ final class SharedSite {
 
   private void pinSchema(Replica replica, int version) {
     ReplicaSchema schema = replica.getSchema();
-    schema.setPin(version);
-    PinFile.storePin(replica);
-    if (schema.getVersion() < version) {
+    schema.pinApplication(version);
+    PinFile.confirmPin(replica);
+    if (schema.getVersion() < schema.findCompatibleVersion(version)) {
       try (Site site = Site.open(directory, key.clock)) {
         site.applyMigrations(replica);
       }
@@ -163,6 +173,38 @@ final class SharedSite {
       do {
         result = replica.replayBatches();
       } while (result.hasProgress());
+    }
+  }
+
+  /**
+   * Throws unless the site has at least {@code version}, if necessary after one sync, which {@code
+   * canSync} or a running sync allows.
+   */
+  void requireSchema(int version, boolean canSync) {
+    if (version == 0 || getCatalog().getVersion() >= version) {
+      return;
+    }
+    BackgroundSync openSync = sync;
+    String cause =
+        "that version has not arrived; add sync=true to the URL or call startSync(), or run `syncline sync`";
+    if (canSync || (openSync != null && openSync.isWatching())) {
+      try {
+        getSync().syncOnce().join();
+        cause = "its depot does not have that version; publish it with `syncline migrate`";
+      } catch (CompletionException e) {
+        cause = "its sync failed: " + Objects.requireNonNullElse(e.getCause(), e).getMessage();
+      }
+    }
+    int siteVersion = getCatalog().getVersion();
+    if (siteVersion < version) {
+      throw new SynclineException(
+          Text.format(
+              "the application needs schemaVersion=%d, and the site is at version %d: %s",
+              version,
+              siteVersion,
+              getDatabase()
+                  .queryReplica(replica -> replica.getSchema().getMigrationFailure())
+                  .orElse(cause)));
     }
   }
 

@@ -2,7 +2,7 @@ package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.lang.module.ModuleDescriptor.Version;
 
 /** Detects an older sqlite-jdbc that precedes Syncline's own on an application's class path. */

@@ -17,7 +17,8 @@ final class StatementCache {
   private static final int MAX_PROGRAM_COUNT = 64;
   private static final int MAX_SQL_LENGTH = 4_096;
 
-  record Program(SafeStmtPtr pointer, int parameterCount) {}
+  /** {@code compiledSql} differs from the statement's text if {@link UpsertRewriter} changed it. */
+  record Program(SafeStmtPtr pointer, int parameterCount, String compiledSql) {}
 
   /** In the order of their last use. Closing the connection finalizes them. */
   private final Map<String, Program> programsBySql = new LinkedHashMap<>();

@@ -11,8 +11,8 @@ import io.syncline.core.util.Text;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.UserTriggers;
-import io.syncline.storage.schema.definition.LocalObjectRules;
-import io.syncline.storage.schema.definition.SchemaObject;
+import io.syncline.storage.schema.LocalObjectRules;
+import io.syncline.storage.schema.SchemaObject;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +100,12 @@ final class StatementGuard {
       case BEGIN ->
           connection.isReadOnly() || statement.containsSequence("DEFERRED")
               ? new CheckedSql(sql, Access.BEGIN_DEFERRED)
-              : new CheckedSql("BEGIN", Access.BEGIN);
+              : new CheckedSql(
+                  "BEGIN",
+                  Access.BEGIN,
+                  null,
+                  statement.containsSequence("IMMEDIATE")
+                      || statement.containsSequence("EXCLUSIVE"));
       case COMMIT -> new CheckedSql(sql, Access.COMMIT);
       case ROLLBACK -> new CheckedSql(sql, Access.ROLLBACK);
       case SAVEPOINT ->
@@ -175,14 +180,9 @@ final class StatementGuard {
 
   private String addTriggerGuards(SqlStatement statement, String sql) throws SQLException {
     String guardedSql = needsMarkerGuard(statement) ? UserTriggers.addMarkerGuard(sql) : sql;
-    boolean needsLatchGuard =
-        statement.getKind() == StatementKind.CREATE_TRIGGER
-            && statement.isOutsideMainDatabase()
-            && !connection
-                .queryTexts(UserTriggers.SELECT_UNIQUE_GUARD_SQL, statement.getTableName())
-                .isEmpty();
+
     // The guard would also hide the rows of a cascade within the table.
-    if (needsLatchGuard
+    if (statement.getKind() == StatementKind.CREATE_TRIGGER
         && describeTrigger(statement).hasTriggerEvent("DELETE")
         && connection
             .queryTexts(
@@ -190,10 +190,11 @@ final class StatementGuard {
                 statement.getTableName())
             .isEmpty()) {
       Table table = connection.readCatalog().findLiveTable(statement.getTableName()).orElse(null);
-      guardedSql =
-          table == null ? guardedSql : UserTriggers.addReplaceGuard(guardedSql, table.getId());
+      if (table != null && !table.getUniqueConstraints().isEmpty()) {
+        return UserTriggers.addReplaceGuard(guardedSql, table.getId());
+      }
     }
-    return needsLatchGuard ? UserTriggers.addLatchGuard(guardedSql) : guardedSql;
+    return guardedSql;
   }
 
   /** Key assignment inserts a marker row, which the application's triggers must not see. */

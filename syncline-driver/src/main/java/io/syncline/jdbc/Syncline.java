@@ -1,5 +1,6 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.Violations;
@@ -31,22 +32,27 @@ import java.util.concurrent.CompletableFuture;
 public final class Syncline implements AutoCloseable {
   private final Path directory;
   private final SharedSite site;
+
+  /** The least version on which a connection opens. */
+  private final int schemaVersion;
+
   private final List<SiteListener> listeners = new ArrayList<>();
   private volatile boolean isClosed;
 
-  private Syncline(Path directory) {
+  private Syncline(Path directory, int schemaVersion) {
+    this.schemaVersion = schemaVersion;
     this.directory = directory;
     site = SharedSite.acquire(directory, Clock.SYSTEM);
   }
 
   /** Opens a directory created by {@code syncline init} or {@code syncline join}. */
   public static Syncline open(Path directory) {
-    return new Syncline(directory);
+    return new Syncline(directory, 0);
   }
 
   /** Opens a site and pins it to the schema version that the application was built for. */
   public static Syncline open(Path directory, int schemaVersion) {
-    Syncline handle = new Syncline(directory);
+    Syncline handle = new Syncline(directory, schemaVersion);
     try {
       handle.site.pinSchema(schemaVersion);
       return handle;
@@ -56,8 +62,16 @@ public final class Syncline implements AutoCloseable {
     }
   }
 
-  /** Opens a connection that the caller closes. */
+  /**
+   * Opens a connection that the caller closes. Fails if the site lacks the handle's schema version,
+   * and a started sync does not bring it.
+   */
   public Connection openConnection() throws SQLException {
+    try {
+      getOpenSite().requireSchema(schemaVersion, /* canSync= */ false);
+    } catch (SynclineException e) {
+      throw new SQLException(e.getMessage(), e);
+    }
     return SynclineDriver.openConnection(directory, getOpenSite().getClock());
   }
 

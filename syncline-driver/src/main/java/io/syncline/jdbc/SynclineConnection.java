@@ -5,9 +5,10 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.time.Clock;
 import io.syncline.jdbc.CheckedSql.Access;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.LockWaitLimit;
-import io.syncline.storage.sqlite.SqlClock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.LockWaitLimit;
+import io.syncline.pages.sqlite.SqlClock;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -37,10 +38,14 @@ import org.sqlite.jdbc4.JDBC4Statement;
 final class SynclineConnection extends JDBC4Connection {
   private static final CheckedSql SAVEPOINT = new CheckedSql("SAVEPOINT", Access.SAVEPOINT);
 
+  /** Unlike other pragmas, it reads its value at each execution. */
+  private static final String SCHEMA_COOKIE_SQL = "PRAGMA main.schema_version";
+
   private final SharedSite site;
   private final TransactionControl transactions;
   private final StatementGuard guard;
   private final OpenQueries openQueries = new OpenQueries();
+  private final UpsertRewriter upsertRewriter = new UpsertRewriter(this);
   private final StatementCache statementCache = new StatementCache();
 
   /** False while the superclass's constructor applies its pragmas. */
@@ -52,6 +57,11 @@ final class SynclineConnection extends JDBC4Connection {
   private volatile boolean isCancelled;
 
   private boolean isCallRunning;
+
+  /** Counts this connection's DDL statements and the changes of {@link #schemaCookie}. */
+  private long schemaGeneration;
+
+  private String schemaCookie = "";
 
   /** The driver's own queries by their SQL. */
   private final Map<String, JDBC4PreparedStatement> internalQueries = new HashMap<>();
@@ -67,8 +77,14 @@ final class SynclineConnection extends JDBC4Connection {
     guard = new StatementGuard(this, transactions::recordOtherDatabase);
     isInitialized = true;
     getDatabase()._exec(Database.ENABLE_FULL_FSYNC_SQL);
-    // No lock check precedes a spill to the WAL, so keep up to 64 MiB of pages until the commit.
-    getDatabase()._exec("PRAGMA main.cache_spill = -65536");
+    if (database.getLockMonitor().canDetectLoss()) {
+      // No lock check precedes a spill to the WAL, so changed pages stay in memory until the
+      // commit.
+      getDatabase()._exec("PRAGMA main.cache_spill = " + Integer.MAX_VALUE);
+    }
+    if (database.isPartitioned()) {
+      getDatabase()._exec(PartitionStore.CREATE_REFUSAL_TRIGGER);
+    }
     SqlClock.installClock(this, site.getClock());
   }
 
@@ -79,6 +95,9 @@ final class SynclineConnection extends JDBC4Connection {
       IntConsumer pinner = site::pinSchema;
       LockWaitLimit.runWithLimit(
           options::busyTimeoutMillis, () -> options.schemaVersion().ifPresent(pinner));
+      if (options.schemaVersion().isPresent()) {
+        site.requireSchema(options.schemaVersion().getAsInt(), options.isSyncEnabled());
+      }
       if (options.isSyncEnabled()) {
         site.getSync().startWatching();
       }
@@ -111,6 +130,9 @@ final class SynclineConnection extends JDBC4Connection {
           if (statement.getRows() instanceof SynclineResultSet rows) {
             rows.setLocks(sql.access() == Access.READ ? transactions.getLocks() : null);
           }
+          if (sql.access() == Access.READ) {
+            transactions.getLease().recordQuery(sql.text(), statement);
+          }
           if (sql.access() == Access.READ || sql.access() == Access.NONE) {
             openQueries.addQuery(statement);
           } else {
@@ -123,6 +145,7 @@ final class SynclineConnection extends JDBC4Connection {
           checkNotCancelled();
           if (sql.definition() != null) {
             guard.checkDefinition(sql.definition());
+            schemaGeneration++;
           }
           return keys == null ? trackedCall.call() : keys.callAndRecordKey(trackedCall);
         };
@@ -218,12 +241,43 @@ final class SynclineConnection extends JDBC4Connection {
     return transactions.runStatement(sql, statement);
   }
 
+  UpsertRewriter getUpsertRewriter() {
+    return upsertRewriter;
+  }
+
   StatementCache getStatementCache() {
     return statementCache;
   }
 
   StatementGuard getGuard() {
     return guard;
+  }
+
+  /** Returns the last result of {@link #readSchemaGeneration} or a later one, and takes no lock. */
+  synchronized long getKnownSchemaGeneration() {
+    return schemaGeneration;
+  }
+
+  /** Returns a number that changes with the schema. Call it inside the transaction of a write. */
+  synchronized long readSchemaGeneration() throws SQLException {
+    // A read would keep a deferred transaction from waiting for the write lock.
+    String cookie =
+        transactions.isDeferredWithoutDefinition()
+            ? querySite(SCHEMA_COOKIE_SQL)
+            : queryTexts(SCHEMA_COOKIE_SQL).get(0);
+    if (!cookie.equals(schemaCookie)) {
+      schemaCookie = cookie;
+      schemaGeneration++;
+    }
+    return schemaGeneration;
+  }
+
+  private String querySite(String sql) throws SQLException {
+    try {
+      return site.queryTexts(sql).get(0);
+    } catch (SynclineException e) {
+      throw new SQLException(e.getMessage(), e);
+    }
   }
 
   synchronized long readLastInsertRowid() throws SQLException {
@@ -251,7 +305,7 @@ final class SynclineConnection extends JDBC4Connection {
   /** sqlite-jdbc closes a statement after some errors, and a pragma runs when it is compiled. */
   private PreparedStatement prepareInternalQuery(String sql) throws SQLException {
     JDBC4PreparedStatement query = internalQueries.get(sql);
-    if (query != null && sql.startsWith("PRAGMA")) {
+    if (query != null && sql.startsWith("PRAGMA") && !sql.equals(SCHEMA_COOKIE_SQL)) {
       query.close();
     }
     if (query == null || query.pointer.isClosed()) {

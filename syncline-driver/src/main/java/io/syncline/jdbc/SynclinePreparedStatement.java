@@ -5,6 +5,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreResultSet;
 import org.sqlite.core.DB;
@@ -16,17 +18,18 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   private final SynclineConnection connection;
   private final CheckedSql checkedSql;
-  private final KeySource keySource;
   private final InsertedKeys insertedKeys;
+  private final boolean mayBeUpsert;
+  private String compiledSql;
+  private KeySource keySource;
+
+  /** That of the schema for which the source of the keys was selected, or an earlier one. */
+  private long schemaGeneration;
 
   SynclinePreparedStatement(
       SynclineConnection connection, CheckedSql statement, KeySource keySource)
       throws SQLException {
-    this(
-        connection,
-        statement,
-        keySource,
-        connection.getStatementCache().takeProgram(statement.text()));
+    this(connection, statement, keySource, findProgram(connection, statement));
   }
 
   /** The superclass always compiles its SQL, so it gets a trivial one if {@code program} exists. */
@@ -48,9 +51,53 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     this.connection = connection;
     SynclineResultSet.installResultSet(this, rs);
     checkedSql = statement;
+    mayBeUpsert = UpsertRewriter.mayBeUpsert(statement);
+    compiledSql = program == null ? statement.text() : program.compiledSql();
     this.keySource = keySource;
     insertedKeys = new InsertedKeys(connection);
     insertedKeys.setSource(keySource);
+    schemaGeneration = connection.getKnownSchemaGeneration();
+  }
+
+  /** Returns null if the superclass must compile the text of {@code statement}. */
+  private static StatementCache.@Nullable Program findProgram(
+      SynclineConnection connection, CheckedSql statement) throws SQLException {
+    StatementCache.Program cached = connection.getStatementCache().takeProgram(statement.text());
+    if (cached != null || !UpsertRewriter.mayBeUpsert(statement)) {
+      return cached;
+    }
+    while (true) {
+      String rewrittenSql = connection.getUpsertRewriter().rewriteSql(statement.text());
+      try {
+        JDBC4PreparedStatement compiled = new JDBC4PreparedStatement(connection, rewrittenSql);
+        return new StatementCache.Program(
+            compiled.pointer, compiled.getParameterCount(), rewrittenSql);
+      } catch (SQLException e) {
+        // A merge can have changed the predicate since the rewrite.
+        if (rewrittenSql.equals(connection.getUpsertRewriter().rewriteSql(statement.text()))) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Compiles {@code newSql} in place of the present text. Requires {@link #callInTransaction}. */
+  void compileSql(String newSql) throws SQLException {
+    sql = mayBeUpsert ? connection.getUpsertRewriter().getExecutableSql(newSql) : newSql;
+    try {
+      getDatabase().prepare(this);
+      compiledSql = sql;
+    } finally {
+      sql = newSql;
+    }
+  }
+
+  private void refreshConflictTargets() throws SQLException {
+    if (mayBeUpsert
+        && !pointer.isClosed()
+        && !compiledSql.equals(connection.getUpsertRewriter().getExecutableSql(sql))) {
+      compileSql(sql);
+    }
   }
 
   /** Replaces sqlite-jdbc's version, which prepares a new query after every insert. */
@@ -64,26 +111,32 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public ResultSet getGeneratedKeys() throws SQLException {
-    if (keySource == KeySource.ROWID
-        && KeySource.selectSource(connection, checkedSql) != KeySource.ROWID) {
-      insertedKeys.clearKeys(); // After a migration, the rowid is no longer the key.
-    }
     return insertedKeys.createResultSet();
   }
 
   @Override
   public boolean execute() throws SQLException {
-    return executeOnce(super::execute);
+    return executeOnce(() -> tryInsertReturningKeys(0).isEmpty() && super.execute());
   }
 
   @Override
   public ResultSet executeQuery() throws SQLException {
-    return executeOnce(super::executeQuery);
+    return executeOnce(
+        () -> {
+          refreshKeySource();
+          return super.executeQuery();
+        });
   }
 
   /** Runs {@code call}, which executes this statement any number of times, in one transaction. */
   <T> T callInTransaction(SqlCall<T> call) throws SQLException {
-    return connection.runStatement(this, checkedSql, call);
+    return connection.runStatement(
+        this,
+        checkedSql,
+        () -> {
+          refreshConflictTargets();
+          return call.call();
+        });
   }
 
   /** Returns all rows, with every integer as a Long. Requires {@link #callInTransaction}. */
@@ -99,7 +152,11 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public long executeLargeUpdate() throws SQLException {
-    return executeOnce(super::executeLargeUpdate);
+    return executeOnce(
+        () -> {
+          OptionalLong rowCount = tryInsertReturningKeys(0);
+          return rowCount.isPresent() ? rowCount.getAsLong() : super.executeLargeUpdate();
+        });
   }
 
   @Override
@@ -108,7 +165,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
       insertedKeys.clearKeys();
       connection.prepareBatch();
       return callInTransaction(
-          keySource == KeySource.ROWID && columnCount == 0
+          keySource != KeySource.NONE && columnCount == 0
               ? this::executeInsertBatch
               : super::executeLargeBatch);
     } finally {
@@ -119,6 +176,11 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   @Override
   public CoreResultSet getRows() {
     return rs;
+  }
+
+  @Override
+  public @Nullable Object[] copyParameters() {
+    return copyBatchEntry(0);
   }
 
   @Override
@@ -136,7 +198,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     connection.getOpenQueries().removeQuery(this);
     if (!pointer.isClosed() && StatementCache.isCacheable(checkedSql)) {
       rs.close();
-      StatementCache.Program program = new StatementCache.Program(pointer, paramCount);
+      StatementCache.Program program = new StatementCache.Program(pointer, paramCount, compiledSql);
       pointer = new JDBC4PreparedStatement(connection, TRIVIAL_SQL).pointer;
       connection.getStatementCache().returnProgram(sql, program);
     }
@@ -154,6 +216,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
             checkOpen();
             getDatabase().prepare(this); // SQLite applies defer_foreign_keys when it compiles it.
           }
+          refreshConflictTargets();
           return call.call();
         });
   }
@@ -161,10 +224,62 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   private long[] executeInsertBatch() throws SQLException {
     long[] counts = new long[batchQueryCount];
     for (int index = 0; index < counts.length; index++) {
-      Object[] parameters = Arrays.copyOfRange(batch, index * paramCount, (index + 1) * paramCount);
-      counts[index] =
-          insertedKeys.callAndRecordKey(() -> getDatabase().executeUpdate(this, parameters));
+      int entryIndex = index;
+      counts[index] = insertedKeys.callAndRecordKey(() -> executeBatchEntry(entryIndex));
     }
     return counts;
+  }
+
+  private long executeBatchEntry(int entryIndex) throws SQLException {
+    OptionalLong rowCount = tryInsertReturningKeys(entryIndex);
+    return rowCount.isPresent()
+        ? rowCount.getAsLong()
+        : getDatabase().executeUpdate(this, copyBatchEntry(entryIndex));
+  }
+
+  private @Nullable Object[] copyBatchEntry(int entryIndex) {
+    return batch == null
+        ? new Object[paramCount]
+        : Arrays.copyOfRange(batch, entryIndex * paramCount, (entryIndex + 1) * paramCount);
+  }
+
+  /**
+   * Calls {@code refresh} if the schema has changed since the statement last ran or was prepared.
+   */
+  void runIfSchemaChanged(SqlCall<?> refresh) throws SQLException {
+    long generation = connection.readSchemaGeneration();
+    if (generation != schemaGeneration) {
+      refresh.call();
+      schemaGeneration = generation;
+    }
+  }
+
+  private void refreshKeySource() throws SQLException {
+    if (keySource != KeySource.NONE) {
+      runIfSchemaChanged(() -> keySource = KeySource.selectSource(connection, checkedSql));
+      insertedKeys.setSource(keySource);
+    }
+  }
+
+  /**
+   * Runs this insert with a RETURNING clause if its key is no longer the rowid, and returns the row
+   * count.
+   */
+  private OptionalLong tryInsertReturningKeys(int entryIndex) throws SQLException {
+    refreshKeySource();
+    Optional<KeyReturningStatement> replacement =
+        keySource == KeySource.RETURNING_CLAUSE && !pointer.isClosed()
+            ? GeneratedKeys.prepareInsert(connection, checkedSql, new String[0])
+            : Optional.empty();
+    if (replacement.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    try (KeyReturningStatement insert = replacement.get()) {
+      updateCount = insert.insertRows(copyBatchEntry(entryIndex));
+      insert.copyKeys(insertedKeys);
+    }
+    insertedKeys.setSource(KeySource.NONE);
+    exhaustedResults = false;
+    return OptionalLong.of(updateCount);
   }
 }

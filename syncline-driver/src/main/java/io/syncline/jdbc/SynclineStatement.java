@@ -64,7 +64,12 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
     return runCall(
         () ->
             connection.runStatement(
-                this, statement, insertedKeys, () -> super.executeQuery(statement.text())));
+                this,
+                statement,
+                insertedKeys,
+                () ->
+                    super.executeQuery(
+                        connection.getUpsertRewriter().getExecutableSql(statement))));
   }
 
   @Override
@@ -211,6 +216,11 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
   }
 
   @Override
+  public @Nullable Object[] copyParameters() {
+    return new Object[0];
+  }
+
+  @Override
   public boolean isResultWaiting() {
     return resultsWaiting;
   }
@@ -237,7 +247,10 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
     long changeCount = getDatabase().total_changes();
     boolean hasRows =
         connection.runStatement(
-            this, statement, insertedKeys, () -> super.execute(statement.text()));
+            this,
+            statement,
+            insertedKeys,
+            () -> super.execute(connection.getUpsertRewriter().getExecutableSql(statement)));
     if (statement.access() != Access.WRITE
         || statement.definition() != null
         || getDatabase().total_changes() == changeCount) {

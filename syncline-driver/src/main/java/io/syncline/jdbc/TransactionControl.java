@@ -2,7 +2,6 @@ package io.syncline.jdbc;
 
 import io.syncline.core.util.Text;
 import io.syncline.jdbc.CheckedSql.Access;
-import io.syncline.storage.capture.Capture;
 import io.syncline.storage.outbox.Outbox;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
@@ -18,7 +17,8 @@ import org.sqlite.jdbc4.JDBC4PreparedStatement;
 /**
  * The transactions of one connection. With auto-commit off, a transaction begins at its first
  * statement, so an idle connection holds no lock. It begins IMMEDIATE, because SQLite fails a
- * deferred transaction that writes after a merge has committed, whatever the busy timeout.
+ * deferred transaction that writes after a merge has committed, whatever the busy timeout. A {@link
+ * WriteLockLease} releases that lock if no write follows.
  *
  * <p>Errors and savepoints also start and end transactions, so the state is read from SQLite and
  * compared with what the application expects before each statement.
@@ -35,15 +35,18 @@ final class TransactionControl {
       SELECT (SELECT max(sequence) FROM _syncline_commit_point), 0, 0 FROM repetition WHERE true
       ON CONFLICT DO UPDATE SET clock = clock""";
 
+  private final SynclineConnection connection;
   private final DB database;
   private final SafeStmtPtr beginStatement;
   private final SafeStmtPtr commitStatement;
   private final SafeStmtPtr rollbackStatement;
   private final SharedSite site;
+  private final SharedDatabase sharedDatabase;
   private final OpenQueries openQueries;
   private final WalRestartControl restarts;
   private final ConnectionLocks locks;
   private final LocalTriggerGuard triggerGuard;
+  private final WriteLockLease lease;
 
   /** Whether the application has started a transaction and has not ended it. */
   private boolean isTransactionExpected;
@@ -73,17 +76,24 @@ final class TransactionControl {
       SharedDatabase sharedDatabase,
       OpenQueries openQueries)
       throws SQLException {
+    this.connection = connection;
     database = connection.getDatabase();
     beginStatement = new JDBC4PreparedStatement(connection, "BEGIN").pointer;
     commitStatement = new JDBC4PreparedStatement(connection, "COMMIT").pointer;
     rollbackStatement = new JDBC4PreparedStatement(connection, "ROLLBACK").pointer;
     this.site = site;
+    this.sharedDatabase = sharedDatabase;
     this.openQueries = openQueries;
     restarts =
         new WalRestartControl(
             connection, site.getDatabaseFile(), openQueries, sharedDatabase.getWalVerifier());
-    locks = new ConnectionLocks(connection, sharedDatabase.getLockMonitor(), openQueries);
+    locks = new ConnectionLocks(connection, site, sharedDatabase.getLockMonitor(), openQueries);
     triggerGuard = new LocalTriggerGuard(connection, site.getDatabaseFile());
+    lease = new WriteLockLease(connection, restarts);
+  }
+
+  WriteLockLease getLease() {
+    return lease;
   }
 
   ConnectionLocks getLocks() {
@@ -153,20 +163,37 @@ final class TransactionControl {
     try {
       result = callWithRetry(sql, statement);
       isDeferred = restarts.isProtecting();
+    } catch (SQLiteException e) {
+      if (isTransactionExpected && isCommit(sql)) {
+        locks.confirmCommit();
+      }
+      throw e;
     } finally {
       endRestartProtection();
     }
     if (access.isMaintenance()) {
+      if (!isTransactionExpected) {
+        locks.confirmCommit();
+      }
       return result;
     }
     if (access == Access.BEGIN) {
       startWriteTransaction();
+      if (!sql.requestsWriteLock()) {
+        lease.startLease();
+      }
     } else if (access != Access.READ && access != Access.WRITE) {
       trackSavepoint(sql);
       isTransactionExpected = isInTransaction();
     }
     if (!isTransactionExpected && access != Access.READ) {
+      lease.endLease();
       reportCommit(isDeferred);
+      if (!isReadOnly
+          && access != Access.ROLLBACK
+          && (access != Access.WRITE || hasOtherDatabase)) {
+        locks.confirmCommit();
+      }
     }
     return result;
   }
@@ -181,6 +208,7 @@ final class TransactionControl {
     if (isTransactionExpected) {
       locks.checkWrite();
     }
+    lease.endLease();
     isRollbackPending = true;
     tryStatement(rollbackStatement);
     isRollbackPending = false;
@@ -235,19 +263,12 @@ final class TransactionControl {
         return result;
       } catch (SQLiteException e) {
         if (e.getErrorCode() != SQLiteErrorCode.SQLITE_BUSY.code) {
-          throw removeProbeName(e);
+          throw ConstraintErrors.translateError(connection, e);
         } else if (isTransactionExpected || !openQueries.detachQueries()) {
           throw addBusyAdvice(e);
         }
       }
     }
-  }
-
-  private static SQLiteException removeProbeName(SQLiteException failure) {
-    return failure.getResultCode() == SQLiteErrorCode.SQLITE_CONSTRAINT_UNIQUE
-        ? new SQLiteException(
-            Capture.removeProbeName(String.valueOf(failure.getMessage())), failure.getResultCode())
-        : failure;
   }
 
   private static SQLiteException addBusyAdvice(SQLiteException failure) {
@@ -265,6 +286,7 @@ final class TransactionControl {
     if (!isTransactionExpected) {
       isImmediate = false;
       hasDefinition = false;
+      lease.endLease();
       savepointNames.clear();
       triggerGuard.clearChanges();
       locks.prepareTransaction();
@@ -280,8 +302,12 @@ final class TransactionControl {
     hasDefinition |= sql.definition() != null;
     if (access == Access.WRITE && isReadOnly) {
       throw new SQLException("the connection is read-only; call setReadOnly(false) to write");
-    } else if (isTransactionExpected
-        || access == Access.MAINTENANCE
+    } else if (isTransactionExpected) {
+      if (access != Access.READ && access != Access.COMMIT && access != Access.ROLLBACK) {
+        lease.retainLock();
+      }
+      return;
+    } else if (access == Access.MAINTENANCE
         || (access == Access.READ && !isSerializable && !isReadOnly)) {
       return;
     } else if (isReadOnly) {
@@ -292,9 +318,13 @@ final class TransactionControl {
       }
       return;
     }
+    sharedDatabase.anchorClock();
     if (!isAutoCommit) {
       restarts.beginImmediateTransaction();
       startWriteTransaction();
+      if (access == Access.READ) {
+        lease.startLease();
+      }
     } else if (access == Access.WRITE && site.claimCommitPoint()) {
       callInOwnTransaction(this::recordCommitPoint);
     }
@@ -311,12 +341,17 @@ final class TransactionControl {
         if (e.getErrorCode() == Codes.SQLITE_CONSTRAINT) {
           locks.checkCommit();
           tryStatement(commitStatement);
+          locks.confirmCommit();
         }
         throw e;
       }
       triggerGuard.checkCommit();
       locks.checkCommit();
-      database._exec("COMMIT");
+      try {
+        database._exec("COMMIT");
+      } finally {
+        locks.confirmCommit();
+      }
       return result;
     } catch (SQLException | RuntimeException | Error e) {
       if (!database.isClosed()) {

@@ -1,9 +1,9 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
-import io.syncline.storage.wal.RestartBarrier;
-import io.syncline.storage.wal.WalGuard;
-import io.syncline.storage.wal.WalVerifier;
+import io.syncline.pages.wal.RestartBarrier;
+import io.syncline.pages.wal.WalGuard;
+import io.syncline.pages.wal.WalVerifier;
 import java.nio.file.Path;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

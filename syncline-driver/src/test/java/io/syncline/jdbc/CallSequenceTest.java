@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Runs generated JDBC calls, with reused statements, lock timeouts and interrupts, on the driver
  * and on plain sqlite-jdbc. Outcomes and committed rows must be equal after each step.
  */
+@Tag("full")
 class CallSequenceTest extends FleetTestBase {
   private static final String COUNT_SQL = "SELECT count(*) FROM part";
 

@@ -9,8 +9,10 @@ import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("full")
 class ConflictListenerTest extends FleetTestBase {
   @Test
   void reportsConflictThatTheApplicationCanQuery() throws Exception {

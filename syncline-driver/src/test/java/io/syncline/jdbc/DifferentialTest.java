@@ -4,6 +4,7 @@ import static io.syncline.jdbc.TestFleet.executeSql;
 import static io.syncline.jdbc.TestFleet.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.util.Text;
 import io.syncline.storage.capture.Capture;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -13,28 +14,24 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.sqlite.SQLiteErrorCode;
 
 /**
  * Runs generated schemas and statements on a replica and on plain SQLite, and compares results,
  * errors and rows. Even seeds use a plain client, and odd ones the Syncline driver. Set {@code
  * -Ddifferential.seedCount} for a longer run.
  */
+@Tag("full")
 class DifferentialTest {
   private static final int STATEMENT_COUNT = 250;
-  private static final String KEY_ACTION = "PRIMARY KEY(\\([^)]*\\))? ON CONFLICT ";
-  private static final String UNIQUE_ACTION = "UNIQUE(\\([^)]*\\))? ON CONFLICT ";
-
-  /** Where a plain client's UNIQUE error names the probe table before SQLite's own message. */
-  private static final Pattern PROBE_ERROR_CASES =
-      Pattern.compile(
-          "OR (ABORT|FAIL|ROLLBACK)|DO UPDATE|ON CONFLICT (FAIL|ROLLBACK)|index '|"
-              + KEY_ACTION
-              + "REPLACE");
 
   private record Outcome(String result, List<String> rows) {}
 
@@ -51,11 +48,18 @@ class DifferentialTest {
     String schema = generator.generateSchema();
     boolean isPlainClient = seed % 2 == 0;
     boolean isRecursive = seed % 5 == 0;
+    boolean hasKeyAction =
+        !generator.hasRowidKey()
+            && Pattern.compile("PRIMARY KEY(\\([^)]*\\))? +ON CONFLICT (IGNORE|FAIL|ROLLBACK)")
+                .matcher(schema)
+                .find();
     Queries queries = createQueries(generator.hasRowidKey(), isRecursive);
     try (TestFleet fleet = new TestFleet(directory, schema);
         Connection replica = openReplica(fleet.getHeadquartersDirectory(), isPlainClient);
-        Connection plain = openPlainDatabase(schema)) {
-      for (Connection connection : List.of(replica, plain)) {
+        Connection plain = openPlainDatabase(schema);
+        Connection keyLast =
+            openPlainDatabase(generator.hasRowidKey() ? schema : moveUniqueToIndexes(schema))) {
+      for (Connection connection : List.of(replica, plain, keyLast)) {
         executeSql(connection, "PRAGMA recursive_triggers = " + isRecursive);
       }
       for (int index = 0; index < STATEMENT_COUNT; index++) {
@@ -65,50 +69,61 @@ class DifferentialTest {
           copyAssignedKey(replica, plain);
         }
         Outcome expected = runStatement(plain, sql, queries);
-        if (isPlainClient && PROBE_ERROR_CASES.matcher(schema + sql + expected.result).find()) {
+        if (isPlainClient && actual.result.contains("index '")) {
           actual = new Outcome(Capture.removeProbeName(actual.result), actual.rows);
         }
-        boolean isComparable =
+        Outcome expectedWithKeyLast = runStatement(keyLast, sql, queries);
+        boolean isEqual =
             actual.equals(expected)
-                || !(isKeyCheckedLast(schema, sql, expected)
-                    || (!generator.hasRowidKey()
-                        && isKeyCheckedFirst(schema, sql, actual, expected)));
-        if (isComparable) {
+                || (isPlainClient
+                    && !generator.hasRowidKey()
+                    && actual.equals(removeKeyErrorCode(expected)));
+        if (!isEqual && !(hasKeyAction && isDocumentedError(sql, actual, expectedWithKeyLast))) {
           assertThat(actual).as("seed=%d\n%s\n%s\n", seed, schema, sql).isEqualTo(expected);
         }
-        endTransaction(replica, isComparable);
-        endTransaction(plain, isComparable);
+        for (Connection connection : List.of(replica, plain, keyLast)) {
+          endTransaction(connection, isEqual);
+        }
       }
       assertThat(queryColumn(replica, "PRAGMA integrity_check")).containsExactly("ok");
     }
   }
 
   /**
-   * If a row duplicates both a UNIQUE value and a primary key other than the rowid, SQLite acts on
-   * the former. A trigger cannot, because the statement might be an upsert.
+   * A replica checks UNIQUE before a key that declares an action and is not the rowid. An error can
+   * therefore be exactly that of a plain table with this order, including the rows after it, and an
+   * INSERT that matches two rows fails. No statement may succeed with another result.
    */
-  private static boolean isKeyCheckedFirst(
-      String schema, String sql, Outcome actual, Outcome expected) {
-    boolean expectsUniqueError = expected.result.startsWith("[SQLITE_CONSTRAINT_UNIQUE]");
-    return actual.result.startsWith("[SQLITE_CONSTRAINT_PRIMARYKEY]")
-        ? expectsUniqueError || containsPattern(schema, UNIQUE_ACTION + "IGNORE")
-        : expectsUniqueError
-            && containsPattern(schema, KEY_ACTION + "IGNORE")
-            && !sql.contains(" OR ");
+  private static boolean isDocumentedError(
+      String sql, Outcome actual, Outcome expectedWithKeyLast) {
+    return actual.result.contains("the new row has the key of one row")
+        ? sql.startsWith("INSERT") || sql.startsWith("REPLACE")
+        : actual.result.startsWith("[SQLITE_CONSTRAINT_UNIQUE]")
+            && actual.equals(expectedWithKeyLast);
   }
 
-  /**
-   * Where the key is declared to replace, a trigger assumes that no upsert or OR clause overrides
-   * that.
-   */
-  private static boolean isKeyCheckedLast(String schema, String sql, Outcome expected) {
-    return containsPattern(schema, KEY_ACTION + "REPLACE")
-        && containsPattern(schema, UNIQUE_ACTION + "(IGNORE|FAIL)")
-        && (sql.contains(" DO ") || expected.result.startsWith("[SQLITE_CONSTRAINT_PRIMARYKEY]"));
+  private static String moveUniqueToIndexes(String schema) {
+    int tableEnd = schema.indexOf(';') + 1;
+    String table = schema.substring(0, tableEnd);
+    StringBuilder result = new StringBuilder(table.replaceAll(", UNIQUE\\([^)]*\\)|UNIQUE", ""));
+    Matcher unique =
+        Pattern.compile(",\\s+(?:(\\w) [^,]*UNIQUE|UNIQUE\\(([^)]*)\\))").matcher(table);
+    while (unique.find()) {
+      result.append(
+          Text.format(
+              "CREATE UNIQUE INDEX moved%d ON t(%s);",
+              unique.start(), Objects.requireNonNullElse(unique.group(1), unique.group(2))));
+    }
+    return result + schema.substring(tableEnd);
   }
 
-  private static boolean containsPattern(String text, String pattern) {
-    return Pattern.compile(pattern).matcher(text).find();
+  /** A second index on the key reports a duplicate key with the extended code of UNIQUE. */
+  private static Outcome removeKeyErrorCode(Outcome outcome) {
+    return new Outcome(
+        outcome.result.replace(
+            SQLiteErrorCode.SQLITE_CONSTRAINT_PRIMARYKEY.toString(),
+            SQLiteErrorCode.SQLITE_CONSTRAINT_UNIQUE.toString()),
+        outcome.rows);
   }
 
   /** A hidden rowid is local, and SQLite defines no order for the deletes of one REPLACE. */

@@ -3,6 +3,7 @@ package io.syncline.jdbc;
 import static io.syncline.jdbc.TestFleet.executeSql;
 import static io.syncline.jdbc.TestFleet.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
@@ -16,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -69,6 +71,7 @@ class EmbeddingTest extends FleetTestBase {
   }
 
   @Test
+  @Tag("full")
   void combinesChangesForBlockedListener() throws Exception {
     int roundCount = ListenerQueue.MAX_PENDING_EVENT_COUNT + 10;
     CompletableFuture<Boolean> unblocked = new CompletableFuture<>();
@@ -96,6 +99,65 @@ class EmbeddingTest extends FleetTestBase {
         keyCount += changeSets.take().findKeys("work_order").orElseThrow().size();
       }
       assertThat(eventCount).isLessThan(roundCount);
+    }
+  }
+
+  @Test
+  void opensPinnedSiteAfterCompatibleMigration() throws Exception {
+    Path directory = fleet.joinDevice("pinned");
+    fleet.publishMigration(
+        "PRAGMA syncline_compatible_from = 1; ALTER TABLE work_order ADD COLUMN urgency INTEGER");
+    try (Syncline pinned = Syncline.open(directory, 1)) {
+      pinned.syncOnce().get();
+    }
+    try (Connection connection =
+        DriverManager.getConnection("jdbc:syncline:" + directory + "?schemaVersion=1")) {
+      assertThat(queryColumn(connection, "SELECT schema_version FROM syncline_status"))
+          .containsExactly("2");
+    }
+  }
+
+  @Test
+  void opensOnlyWithRequiredSchemaVersion() throws Exception {
+    Path directory = fleet.joinDevice("upgraded");
+    String url = "jdbc:syncline:" + directory + "?schemaVersion=";
+    fleet.publishMigration("ALTER TABLE work_order ADD COLUMN urgency INTEGER");
+    assertThatThrownBy(() -> DriverManager.getConnection(url + 2))
+        .hasMessageContainingAll("needs schemaVersion=2", "at version 1", "sync=true");
+
+    try (Syncline site = Syncline.open(directory, 2)) {
+      assertThatThrownBy(site::openConnection).isInstanceOf(SQLException.class);
+      while (site.getStatus().schemaVersion() < 2) {
+        site.syncOnce().get();
+      }
+      try (Connection connection = site.openConnection()) {
+        executeSql(connection, "CREATE TABLE local_draft AS SELECT urgency FROM work_order");
+      }
+      assertThatThrownBy(() -> DriverManager.getConnection(url + "3&sync=true"))
+          .hasMessageContaining("its depot does not have that version");
+      Syncline.open(directory, 2).close();
+      fleet.publishMigration("CREATE TABLE local_draft(body)");
+      while (site.getStatus().latestSchemaVersion() < 3) {
+        site.syncOnce().get();
+      }
+    }
+    assertThatThrownBy(() -> DriverManager.getConnection(url + 3))
+        .hasMessageContaining("has its own table of that name");
+  }
+
+  @Test
+  void reportsUnreachableDepotOfRequiredSchemaVersion() {
+    Path directory = fleet.joinDevice("offline");
+    fleet.stopDepot();
+
+    assertThatThrownBy(
+            () ->
+                DriverManager.getConnection(
+                    "jdbc:syncline:" + directory + "?schemaVersion=2&sync=true"))
+        .hasMessageContaining("its sync failed");
+    try (Syncline site = Syncline.open(directory, 2)) {
+      site.startSync();
+      assertThatThrownBy(site::openConnection).hasMessageContaining("its sync failed");
     }
   }
 

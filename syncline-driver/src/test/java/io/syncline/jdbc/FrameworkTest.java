@@ -27,6 +27,7 @@ import org.flywaydb.core.Flyway;
 import org.hibernate.SessionFactory;
 import org.hibernate.annotations.DynamicUpdate;
 import org.hibernate.cfg.Configuration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.springframework.boot.autoconfigure.jdbc.DataSourceAutoConfiguration;
@@ -131,6 +132,7 @@ class FrameworkTest extends FleetTestBase {
   }
 
   @Test
+  @Tag("full")
   void mergesConcurrentEditsMadeThroughHibernate() throws Exception {
     Path firstDirectory = fleet.joinDevice("first");
     Path secondDirectory = fleet.joinDevice("second");

@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.file.LockMonitor;
+import io.syncline.pages.file.PageWriteAbortedException;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
-import io.syncline.storage.page.file.PageWriteAbortedException;
 import io.syncline.storage.row.SqlChangeRecorder;
-import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.sqlite.SQLiteCommitListener;
+import org.sqlite.SQLiteConnection;
 
 @Timeout(120)
 @EnabledOnOs(OS.LINUX)
@@ -128,8 +131,38 @@ class LockTest extends FleetTestBase {
           };
       assertThatThrownBy(() -> replica.getDatabase().runInTransaction(work))
           .hasMessageContaining("outside SQLite");
+      assertThat(LockMonitor.listWarnings(replica.getDatabase().getFile())).hasSize(1);
       assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsLossOfLocksDuringCommit(boolean isAutoCommit) throws Exception {
+    Path file = fleet.getHeadquartersDirectory().resolve("data.db");
+    try (Connection connection = DriverManager.getConnection(url)) {
+      connection.setAutoCommit(isAutoCommit);
+      connection
+          .unwrap(SQLiteConnection.class)
+          .addCommitListener(
+              new SQLiteCommitListener() {
+                @Override
+                public void onCommit() {
+                  readSiteFile("data.db-shm");
+                }
+
+                @Override
+                public void onRollback() {}
+              });
+
+      assertThatThrownBy(
+              () -> {
+                executeSql(connection, INSERT);
+                connection.setAutoCommit(true);
+              })
+          .hasMessageContainingAll("may or may not be stored", "outside SQLite");
+    }
+    assertThat(LockMonitor.listWarnings(file)).singleElement().asString().contains("can be lost");
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -58,6 +59,7 @@ class OpenResultSetTest extends FleetTestBase {
 
   @ParameterizedTest
   @EnumSource
+  @Tag("full")
   void writesWhileIteratingAndKeepsRows(WriteMode mode) throws SQLException {
     try (PreparedStatement query = connection.prepareStatement(SELECT_ITEMS)) {
       List<String> expectedRows = describeRows(query.executeQuery());

@@ -35,16 +35,16 @@ final class SqlGenerator {
                 : chooseOne("INT", "TEXT", "TEXT COLLATE NOCASE", "REAL", "") + " NOT NULL",
             chooseOne("INT", "TEXT", "REAL", ""),
             chooseOne("", "NOT NULL", "NOT NULL DEFAULT 1", "CHECK (a < '4')"),
-            chooseOne("", generateUnique("")),
+            chooseOne("", "UNIQUE"),
             chooseOne("", "COLLATE NOCASE", "NOT NULL DEFAULT 'a'"),
-            chooseOne("", generateUnique("")),
+            chooseOne("", "UNIQUE"),
             chooseOne("", "NOT NULL ON CONFLICT IGNORE"),
             chooseOne(
                 "",
                 "",
                 ", g INT AS (CAST(c || length(b) AS INT)) " + chooseOne("", "STORED") + " UNIQUE"),
             hasRowidKey ? "" : ", PRIMARY KEY(" + keyColumns + ")" + keyAction,
-            chooseOne("", ", " + generateUnique("(c, b COLLATE NOCASE)"))
+            chooseOne("", ", UNIQUE(c, b COLLATE NOCASE)")
                 + chooseOne("", ", CHECK (site)", ", CHECK (coalesce(site, a, b, c))"),
             hasRowidKey ? "" : chooseOne("", "WITHOUT ROWID"));
     return table
@@ -77,6 +77,7 @@ final class SqlGenerator {
         insert + " RETURNING *",
         "INSERT " + clause + " INTO t(id, a, b, c) VALUES" + generateRow("NULL") + " RETURNING id",
         upsert + "NOTHING",
+        insert + " ON CONFLICT DO " + chooseOne("NOTHING", "UPDATE SET c = 3 RETURNING id"),
         upsert + "UPDATE SET a = excluded.a, c = excluded.c RETURNING id, a",
         Text.format(update, "a = " + generateNumber()),
         "UPDATE "
@@ -88,10 +89,6 @@ final class SqlGenerator {
         Text.format(update, "id = " + chooseOne("-1", generateKey()) + ", b = " + generateText()),
         "INSERT INTO child(n, id) VALUES(" + random.nextInt(3) + ", " + generateKey() + ")",
         chooseOne("DELETE FROM child", "DELETE FROM t WHERE id > 6 OR id = " + generateKey()));
-  }
-
-  private String generateUnique(String columns) {
-    return "UNIQUE" + columns + generateAction();
   }
 
   private String generateAction() {

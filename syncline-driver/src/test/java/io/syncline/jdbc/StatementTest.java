@@ -398,14 +398,41 @@ class StatementTest extends FleetTestBase {
     assertThat(statement.isClosed()).isTrue();
   }
 
-  @Test
-  void omitsRowidAfterKeyTypeChange() throws SQLException {
-    fleet.publishMigration("CREATE TABLE tool(id INTEGER PRIMARY KEY)");
-    try (PreparedStatement insert = connection.prepareStatement("INSERT INTO tool VALUES (200)")) {
-      fleet.publishMigration(
-          "CREATE TABLE t(id BIGINT PRIMARY KEY); INSERT INTO t SELECT * FROM tool; DROP TABLE tool; ALTER TABLE t RENAME TO tool");
-      assertThat(insert.executeUpdate()).isOne();
-      assertThat(readColumn(insert.getGeneratedKeys())).isSubsetOf("200");
+  @ParameterizedTest
+  @ValueSource(ints = {Statement.NO_GENERATED_KEYS, RETURN_GENERATED_KEYS})
+  void returnsKeyOfTheSchemaOnWhichTheInsertRan(int keyOption) throws SQLException {
+    fleet.publishMigration("CREATE TABLE tool(id INTEGER PRIMARY KEY, code TEXT)");
+    try (PreparedStatement insert =
+        connection.prepareStatement("INSERT INTO tool VALUES (?1, 'c' || ?1)", keyOption)) {
+      int nextId = 200;
+      String keyPrefix = "";
+      for (String definition :
+          List.of(
+              "(id BIGINT PRIMARY KEY, code TEXT)",
+              "(id INT, code TEXT PRIMARY KEY) WITHOUT ROWID",
+              "(id INTEGER PRIMARY KEY, code TEXT)",
+              "(id TEXT PRIMARY KEY, code TEXT)")) {
+        insert.setInt(1, ++nextId);
+        assertThat(insert.execute()).isFalse();
+        assertThat(insert.getUpdateCount()).isOne();
+        fleet.publishMigration(
+            "CREATE TABLE t"
+                + definition
+                + "; INSERT INTO t SELECT * FROM tool; DROP TABLE tool; ALTER TABLE t RENAME TO tool");
+        assertThat(readColumn(insert.getGeneratedKeys())).containsExactly(keyPrefix + nextId);
+
+        keyPrefix = definition.contains("code TEXT PRIMARY") ? "c" : "";
+        for (int index = 0; index < 2; index++) {
+          insert.setInt(1, ++nextId);
+          insert.addBatch();
+        }
+        assertThat(insert.executeBatch()).containsExactly(1, 1);
+        assertThat(readColumn(insert.getGeneratedKeys()))
+            .containsExactly(keyPrefix + (nextId - 1), keyPrefix + nextId);
+        insert.setInt(1, ++nextId);
+        assertThat(insert.executeUpdate()).isOne();
+        assertThat(readColumn(insert.getGeneratedKeys())).containsExactly(keyPrefix + nextId);
+      }
     }
   }
 

@@ -2,13 +2,13 @@ package io.syncline.jdbc;
 
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
+import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.plan.MigrationPlanner;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -81,8 +81,8 @@ final class TestFleet implements AutoCloseable {
                     List.of(depot.getAddress())));
     Path directory = root.resolve(name);
     Futures.awaitResult(
-            SiteJoiner.joinFleet(
-                createEnvironment(), directory, credentials.get(0), JoinOptions.DEFAULT))
+            SiteBootstrapper.bootstrapSite(
+                createEnvironment(), directory, credentials.get(0), BootstrapOptions.DEFAULT))
         .close();
     return directory;
   }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Runs generated transactions with savepoints, batches and failing statements on the driver and on
  * plain sqlite-jdbc. Each call must give the same outcome, uncommitted rows and committed rows.
  */
+@Tag("full")
 class TransactionSequenceTest {
   private static final String SCHEMA =
       "CREATE TABLE part(id INTEGER PRIMARY KEY, quantity INTEGER CHECK (quantity < 8))";

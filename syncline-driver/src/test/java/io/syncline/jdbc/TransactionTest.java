@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.outbox.EditCursor;
-import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -91,6 +91,60 @@ class TransactionTest extends FleetTestBase {
     connection.commit();
     assertThat(isWriteLockFree()).isTrue();
     assertThat(queryColumn(other, SELECT_IDS)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleReaderReleasesLockKeepsSnapshotAndWritesAfterUnrelatedCommit(boolean usesSql)
+      throws SQLException {
+    connection.setAutoCommit(usesSql);
+    executeSql(connection, (usesSql ? "BEGIN;" : "") + SELECT_IDS);
+    executeAfterLockRelease("INSERT INTO part(code) VALUES('p1')");
+    executeSql(connection, INSERT);
+    assertThat(isWriteLockFree()).isFalse();
+    executeSql(connection, "COMMIT");
+    assertThat(queryColumn(other, SELECT_IDS)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE work_order SET hours = 2",
+        "DELETE FROM work_order",
+        "INSERT INTO work_order(title, hours) VALUES ('valve', 3)"
+      })
+  void idleReaderCannotWriteAfterItsResultsChanged(String concurrentSql) throws SQLException {
+    executeSql(connection, INSERT + "; UPDATE work_order SET hours = 1");
+    connection.setAutoCommit(false);
+    try (var query = connection.prepareStatement("SELECT hours FROM work_order WHERE hours > ?")) {
+      query.setInt(1, 0);
+      assertThat(query.executeQuery().next()).isTrue();
+    }
+    executeAfterLockRelease(concurrentSql);
+    assertThatThrownBy(() -> executeSql(connection, "UPDATE work_order SET hours = 9"))
+        .isInstanceOfSatisfying(
+            SQLTransactionRollbackException.class,
+            e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+    assertThat(isWriteLockFree()).isTrue();
+    assertThatThrownBy(connection::commit).isInstanceOf(SQLTransactionRollbackException.class);
+    connection.rollback();
+    assertThat(queryColumn(connection, "SELECT id FROM work_order WHERE hours = 9")).isEmpty();
+  }
+
+  @Test
+  void idleReaderKeepsItsSnapshot() throws SQLException {
+    connection.setAutoCommit(false);
+    queryColumn(connection, SELECT_IDS);
+    executeAfterLockRelease(INSERT);
+    assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
+    connection.commit();
+    assertThat(queryColumn(connection, SELECT_IDS)).hasSize(1);
+  }
+
+  private void executeAfterLockRelease(String sql) throws SQLException {
+    try (Connection waiting = DriverManager.getConnection(url + "?busyTimeout=60000")) {
+      executeSql(waiting, sql);
+    }
   }
 
   @Test

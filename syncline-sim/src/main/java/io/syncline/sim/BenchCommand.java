@@ -2,9 +2,13 @@ package io.syncline.sim;
 
 import io.syncline.cli.command.CommandProvider;
 import io.syncline.sim.bench.CatchUpBenchmark;
+import io.syncline.sim.bench.ClosedStreamsBenchmark;
 import io.syncline.sim.bench.ConnectionsBenchmark;
+import io.syncline.sim.bench.FanOutBenchmark;
 import io.syncline.sim.bench.FilesBenchmark;
+import io.syncline.sim.bench.FleetBenchmark;
 import io.syncline.sim.bench.GrowthBenchmark;
+import io.syncline.sim.bench.IngestBenchmark;
 import io.syncline.sim.bench.LatencyBenchmark;
 import io.syncline.sim.bench.LocalBenchmark;
 import io.syncline.sim.bench.NodeWorker;
@@ -25,6 +29,10 @@ import picocli.CommandLine.Command;
       WorkingDayBenchmark.class,
       GrowthBenchmark.class,
       ConnectionsBenchmark.class,
+      ClosedStreamsBenchmark.class,
+      FanOutBenchmark.class,
+      FleetBenchmark.class,
+      IngestBenchmark.class,
       ReplayBenchmark.class,
       LatencyBenchmark.class,
       LocalBenchmark.class,

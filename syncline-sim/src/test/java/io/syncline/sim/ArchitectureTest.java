@@ -11,13 +11,15 @@ import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.syncline.core.row.RowState;
-import io.syncline.core.time.Clock;
+import io.syncline.pages.PageTransaction;
+import io.syncline.storage.row.TableRows;
+import io.syncline.storage.row.TableWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
   private static final List<String> MODULES =
-      List.of("core", "storage", "sync", "jdbc", "cli", "sim");
+      List.of("core", "pages", "storage", "planner", "sync", "jdbc", "cli", "sim");
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -41,11 +43,29 @@ class ArchitectureTest {
   void keepsSiteLayerIndependentOfProtocol() {
     noClasses()
         .that()
-        .resideInAnyPackage("..sync.site..", "..sync.control..", "..sync.snapshot..")
+        .resideInAnyPackage(
+            "..sync.site..",
+            "..sync.control..",
+            "..sync.consensus..",
+            "..sync.enrollment..",
+            "..sync.connection..",
+            "..sync.snapshot..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            "..sync.protocol..", "..sync.join..", "..sync.device..", "..sync.depot..")
+            "..sync.protocol..", "..sync.bootstrap..", "..sync.device..", "..sync.depot..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void keepsPagesIndependentOfReplication() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.syncline.pages..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "..core.batch..", "..core.clock..", "..core.migration..", "..core.row..")
         .check(CLASSES);
   }
 
@@ -58,11 +78,36 @@ class ArchitectureTest {
   void confinesInternalsOfSqliteJdbc() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("io.syncline.storage.sqlite", "io.syncline.jdbc")
+        .resideOutsideOfPackages(
+            "io.syncline.pages.sqlite", "io.syncline.storage.sqlite", "io.syncline.jdbc")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("org.sqlite.core", "org.sqlite.jdbc3", "org.sqlite.jdbc4")
         .check(CLASSES);
+  }
+
+  /** Migrations and rebuilds replace whole tables with SQL, and report a reset of each. */
+  @Test
+  void writesReplicatedRowsOnlyInTheApplyPipeline() {
+    assertThat(listCallerNames(TableWriter.class, "writeRow"))
+        .containsOnly("TableMerger", "ChangeWriter");
+    assertThat(listCallerNames(TableRows.class, "insertRow", "updateRow", "deleteRow"))
+        .as("the SQL writer, a step of a migration, and the repair of schema drift")
+        .containsOnly("SqlTableWriter", "DeferredValues", "RowRecovery");
+    assertThat(listCallerNames(PageTransaction.class, "putRows", "putLastRows"))
+        .containsOnly("PageMerge", "PageTableWriter", "PageInternalRowWriter");
+  }
+
+  private static List<String> listCallerNames(Class<?> owner, String... methodNames) {
+    return CLASSES.stream()
+        .filter(type -> !type.getPackageName().startsWith("io.syncline.pages"))
+        .flatMap(type -> type.getAccessesFromSelf().stream())
+        .filter(
+            access ->
+                List.of(methodNames).contains(access.getName())
+                    && access.getTargetOwner().isAssignableTo(owner))
+        .map(access -> access.getOriginOwner().getSimpleName())
+        .toList();
   }
 
   @Test
@@ -101,7 +146,7 @@ class ArchitectureTest {
         .that()
         .resideInAPackage("io.syncline.core..")
         .and()
-        .doNotBelongToAnyOf(Clock.SYSTEM.getClass())
+        .haveNameNotMatching("io[.]syncline[.]core[.]time[.](SystemClock|Hypervisors)")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "java.sql..")
@@ -112,7 +157,11 @@ class ArchitectureTest {
   void storageAndProtocolUseTheInjectedClock() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.syncline.storage..", "io.syncline.sync..")
+        .resideInAnyPackage(
+            "io.syncline.pages..",
+            "io.syncline.storage..",
+            "io.syncline.planner..",
+            "io.syncline.sync..")
         .and()
         .resideOutsideOfPackage("io.syncline.sync.transport..")
         .should()
@@ -129,7 +178,11 @@ class ArchitectureTest {
         .resideInAPackage("io.syncline.sim.model..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(RowState.class.getPackageName(), "io.syncline.storage..")
+        .resideInAnyPackage(
+            RowState.class.getPackageName(),
+            "io.syncline.pages..",
+            "io.syncline.storage..",
+            "io.syncline.planner..")
         .check(CLASSES);
   }
 }

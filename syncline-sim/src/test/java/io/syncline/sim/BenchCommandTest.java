@@ -12,12 +12,14 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each benchmark at a tiny scale, with real processes and sockets. */
+@Tag("full")
 class BenchCommandTest {
   @TempDir Path directory;
 
@@ -41,6 +43,10 @@ class BenchCommandTest {
         "reconnect --aged-edits 20000 --variants cold --no-warm-up",
         "catch-up --writers 25",
         "connections --devices 20",
+        "closed-streams --streams 100 --depots 3 --live-edits 4",
+        "fan-out --watchers 3 --depots 20 --rate 100 --seconds 1",
+        "fleet --depots 10 --devices 200",
+        "ingest --writers 5",
         "latency",
         "local",
         "files"
@@ -70,34 +76,6 @@ class BenchCommandTest {
 
     // One of the 100 writers touches no newer column, so its batch applies under the pin.
     assertThat(findLastLine(result)).startsWith("replay held_edits=9900 ").endsWith(" contents=ok");
-  }
-
-  @Test
-  void stormConvergesThroughADepotCrash() {
-    Path stormDirectory = directory.resolve("storm");
-
-    CommandResult result =
-        runCommand(
-            "storm",
-            "rehearse",
-            "--directory",
-            stormDirectory.toString(),
-            "--depots",
-            "2",
-            "--laptops",
-            "6",
-            "--machines",
-            "1",
-            "--scale",
-            "0.005",
-            "--window",
-            "3",
-            "--kill-depot");
-
-    assertThat(findLastLine(result)).endsWith(" depots=2 laptops=6 machines=1 contents=ok");
-    assertThat(result.standardOutput())
-        .contains("backlog_pinned count=1", "backlog_fast_clock count=1");
-    assertThat(stormDirectory.resolve("storm.svg")).content().startsWith("<svg");
   }
 
   @ParameterizedTest

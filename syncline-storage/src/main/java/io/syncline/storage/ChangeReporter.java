@@ -2,9 +2,10 @@ package io.syncline.storage;
 
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.storage.migration.ReplicaSchema;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,20 +31,23 @@ public final class ChangeReporter {
   /** Returns a result in which any row can have changed. */
   public static MergeResult createAllTablesResult(Catalog catalog) {
     MergeResult result = new MergeResult();
-    catalog.getLiveTables().forEach(table -> result.addReplacedTable(table.getName()));
+    catalog.getLiveTables().forEach(table -> result.onTableReset(table));
     return result;
   }
 
-  /** Runs {@code merge}, which writes through the merge connection and can fail after a commit. */
+  /**
+   * Runs {@code merge}, which writes through the merge connection and can fail after a commit. It
+   * is repeated if a local trigger fails it.
+   */
   public MergeResult callAndReport(Supplier<MergeResult> merge) {
     if (listener == null) {
-      return merge.get();
+      return TriggerRetry.callWithRetries(merge);
     }
     Catalog catalog = schema.getCatalog();
     long dataVersion = readDataVersion();
     MergeResult result = null;
     try {
-      result = merge.get();
+      result = TriggerRetry.callWithRetries(merge);
       return result;
     } finally {
       if (result != null) {
@@ -70,7 +74,7 @@ public final class ChangeReporter {
     }
   }
 
-  private void reportChanges(MergeResult result) {
+  void reportChanges(MergeResult result) {
     if (listener != null && !result.getChangedTables().isEmpty()) {
       for (String tableName : List.copyOf(result.getChangedTables())) {
         boolean hasCompositeKeys =

@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.ChainHead;
 import io.syncline.core.batch.Chunk;
 import io.syncline.core.batch.Section;
 import io.syncline.core.row.Cell;
@@ -15,19 +16,22 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.collection.BatchReconstruction;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.row.TableRows;
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.schema.SchemaObject;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,7 +40,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -57,8 +63,8 @@ public final class EditExporter {
 
   private static final int MAX_DELAYED_EDIT_COUNT = 1_000;
 
-  /** At three bytes per character, it stays below the limit of 1,000,000 bytes on a statement. */
-  private static final int MAX_CONDITION_LENGTH = 300_000;
+  /** At three bytes per character, two stay below the limit of 1,000,000 bytes on a statement. */
+  private static final int MAX_CONDITION_LENGTH = 100_000;
 
   private final Replica replica;
   private final PrintWriter output;
@@ -76,6 +82,7 @@ public final class EditExporter {
       new PriorityQueue<>(Comparator.comparingLong(TableEdit::orderClock));
 
   private final Map<Integer, List<Set<Integer>>> constraintsByTableId = new HashMap<>();
+  private BiFunction<Table, RowState, RowState> writeFilter = (table, change) -> change;
   private long editCount;
   private long lastEpochSecond = -1;
 
@@ -105,13 +112,13 @@ public final class EditExporter {
   public static long exportEdits(
       Replica replica, boolean includesUnreplicated, PrintWriter output) {
     SealedBatches sealed = replica.getSealedBatches();
-    return exportBatchesAndOutbox(
-        replica,
-        consumer ->
-            sealed.forEachUnconfirmedBatch(
-                includesUnreplicated ? sealed.getReplicatedSequence() : Long.MAX_VALUE, consumer),
-        batch -> false,
-        output);
+    return new EditExporter(replica, output)
+        .exportBatchesAndOutbox(
+            consumer ->
+                sealed.forEachUnconfirmedBatch(
+                    includesUnreplicated ? sealed.getReplicatedSequence() : Long.MAX_VALUE,
+                    consumer),
+            batch -> false);
   }
 
   /**
@@ -147,30 +154,71 @@ public final class EditExporter {
                     .map(sequence -> sequence - 1)
                     .min()
                     .orElse(Long.MAX_VALUE));
-    return exportBatchesAndOutbox(
-        replaced,
-        consumer -> sealed.forEachUnconfirmedBatch(afterSequence, consumer),
-        batch -> !isRejected && hasOwnReceipt.test(batch.header().sequence()),
-        output);
+    return new EditExporter(replaced, output)
+        .exportBatchesAndOutbox(
+            consumer -> sealed.forEachUnconfirmedBatch(afterSequence, consumer),
+            batch -> !isRejected && hasOwnReceipt.test(batch.header().sequence()));
   }
 
-  private static long exportBatchesAndOutbox(
-      Replica replica,
-      Consumer<Consumer<Batch>> batchSource,
-      Predicate<Batch> omitsSupersededWrites,
-      PrintWriter output) {
+  /**
+   * Like {@link #exportEdits}, for a site on an abandoned branch of publications. Writes its edits
+   * from the first one that {@code kept}, a site of the other branch, has not applied.
+   *
+   * @param omissionListener runs for each write that is only a comment, because {@code kept} can
+   *     have a later one
+   */
+  public static long exportMissingEdits(
+      Replica abandoned, Replica kept, PrintWriter output, Runnable omissionListener) {
+    EditExporter exporter = new EditExporter(abandoned, output);
+    exporter.writeFilter =
+        new KeptWriteFilter(
+                abandoned,
+                kept,
+                description -> {
+                  exporter.writeComment("Not repeated: " + description);
+                  omissionListener.run();
+                })
+            ::selectWrites;
+    SealedBatches sealed = abandoned.getSealedBatches();
+    AppliedBatches applied = new AppliedBatches(kept.getDatabase());
+    // The row clocks identify an applied batch whose hash the other site has forgotten.
+    UnverifiedBatches keptBatches = new UnverifiedBatches(kept.getDatabase());
+    List<Batch> batches =
+        applied.selectUnapplied(sealed.listBatches(0, Integer.MAX_VALUE)).stream()
+            .dropWhile(
+                batch ->
+                    batch.header().schemaHash()
+                            == kept.getSchema().getSchemaHash(batch.header().schemaVersion())
+                        && keptBatches.isApplied(batch, kept.getSchema().getCatalog()))
+            .toList();
+    ChainHead deletedHead =
+        sealed.listBatches(0, 1).stream()
+            .map(batch -> batch.header().getPredecessorHead())
+            .findFirst()
+            .orElseGet(sealed::getChainHead);
+    return exporter.exportBatchesAndOutbox(
+        consumer -> {
+          // The site has deleted its oldest batches, but keeps the row clocks of its own writes.
+          BatchReconstruction.encodeOwnWrites(
+              abandoned.getSchema(), kept.getSchema(), deletedHead.maxClock(), consumer);
+          batches.forEach(consumer);
+        },
+        batch -> true);
+  }
+
+  private long exportBatchesAndOutbox(
+      Consumer<Consumer<Batch>> batchSource, Predicate<Batch> omitsSupersededWrites) {
     Database database = replica.getDatabase();
     checkSealable(replica);
     if (!replica.getOutbox().isEmpty()) {
       database.runInTransaction(
           () -> replica.getOutbox().reconcileRows(replica.getSchema().getCatalog()));
     }
-    return database.callInSnapshot(
-        () -> new EditExporter(replica, output).writeScript(batchSource, omitsSupersededWrites));
+    return database.callInSnapshot(() -> writeScript(batchSource, omitsSupersededWrites));
   }
 
   private static void checkSealable(Replica replica) {
-    Optional<String> obstacle = replica.getSchema().findSealObstacle();
+    Optional<String> obstacle = replica.findSealObstacle();
     if (obstacle.isPresent()) {
       throw new SynclineException(
           "cannot export the edits, because " + obstacle.get() + "; run 'syncline repair' first");
@@ -199,7 +247,11 @@ public final class EditExporter {
       edits.forEachRemaining(
           edit -> {
             editCount++;
-            addUnsealedEdit(new TableEdit(catalog.getTable(edit.tableId()), edit.change()));
+            Table table = catalog.getTable(edit.tableId());
+            RowState change = writeFilter.apply(table, edit.change());
+            if (change.getMaxClock() != 0) {
+              addUnsealedEdit(new TableEdit(table, change));
+            }
           });
     }
     writeDelayedEdits();
@@ -267,8 +319,10 @@ public final class EditExporter {
       section.forEachRow(rows::add);
       Map<RowKey, List<Cell>> winnersByKey =
           omitsSupersededWrites
-              ? SupersededWrites.removeWrites(replica, table, rows, uniqueColumnIds)
+              ? SupersededWriteFilter.removeWrites(replica, table, rows, uniqueColumnIds)
               : Map.of();
+      rows.replaceAll(row -> writeFilter.apply(table, row));
+      rows.removeIf(row -> row.getMaxClock() == 0);
       winnersByKey.forEach((key, winners) -> addPendingWinners(table, key, winners));
       writeValueReleases(table, constraints, rows);
       rows.forEach(
@@ -387,45 +441,61 @@ public final class EditExporter {
             == 1) {
       return;
     }
-    String condition =
-        Text.format(
-            "(%s) IN (VALUES %s)",
-            joinColumns(
-                table.getKeyColumns(),
-                key -> quoteName(key) + " COLLATE " + key.keyCollation(),
-                ", "),
-            releasingRows.stream()
-                .map(
-                    row ->
-                        mapKeyValues(table, row.key()).values().stream()
-                            .map(literals::formatValue)
-                            .collect(Collectors.joining(", ", "(", ")")))
-                .collect(Collectors.joining(", ")));
-    if (writingRows.stream().allMatch(row -> row.findCell(column.id()) != null)) {
-      condition +=
-          Text.format(
-              " AND %s COLLATE NOCASE IN (%s)", quoteName(column), String.join(", ", values));
-    }
-    if (condition.length() <= MAX_CONDITION_LENGTH) {
-      writeComment("Temporary values, which the later statements for these rows overwrite:");
+    String valueCondition = formatValueCondition(column, values);
+    boolean usesValues =
+        valueCondition.length() <= MAX_CONDITION_LENGTH
+            && writingRows.stream().allMatch(row -> row.findCell(column.id()) != null);
+    writeTemporaryValues(table, column, releasingRows, usesValues ? valueCondition : "");
+  }
+
+  private static String formatValueCondition(Column column, Collection<String> literals) {
+    return Text.format(
+        " AND %s COLLATE NOCASE IN (%s)", quoteName(column), String.join(", ", literals));
+  }
+
+  /** No CHECK applies to a temporary value, since a narrow one can reject every unused value. */
+  private void writeTemporaryValues(
+      Table table, Column column, List<RowState> rows, String valueCondition) {
+    String keyColumns =
+        joinColumns(
+            table.getKeyColumns(), key -> quoteName(key) + " COLLATE " + key.keyCollation(), ", ");
+    String value =
+        column.isNotNull()
+            ? Text.format(
+                "iif(typeof(%s) = 'blob', randomblob(16), abs(random() / 1024))", quoteName(column))
+            : "NULL";
+    writeComment("Temporary values, which the later statements for these rows overwrite:");
+    writeStatement("PRAGMA ignore_check_constraints = ON;", table.isDropped());
+    for (Iterator<RowState> remaining = rows.iterator(); remaining.hasNext(); ) {
+      StringJoiner keys = new StringJoiner(", ");
+      while (remaining.hasNext() && keys.length() < MAX_CONDITION_LENGTH) {
+        keys.add(
+            mapKeyValues(table, remaining.next().key()).values().stream()
+                .map(literals::formatValue)
+                .collect(Collectors.joining(", ", "(", ")")));
+      }
       writeStatement(
           Text.format(
-              "UPDATE OR IGNORE %s SET %s = %s WHERE %s;",
-              quoteName(table),
-              quoteName(column),
-              column.isNotNull()
-                  ? Text.format(
-                      "iif(typeof(%s) = 'blob', randomblob(16), abs(random() / 1024))",
-                      quoteName(column))
-                  : "NULL",
-              condition),
+              "UPDATE OR IGNORE %s SET %s = %s WHERE (%s) IN (VALUES %s)%s;",
+              quoteName(table), quoteName(column), value, keyColumns, keys, valueCondition),
           table.isDropped());
     }
+    writeStatement("PRAGMA ignore_check_constraints = OFF;", table.isDropped());
   }
 
   private void writeEdit(TableEdit edit) {
     writePendingWinners(edit.orderClock);
     writeEditStatements(edit);
+    // A write that the winner has replaced can have freed the inserted value at any time since.
+    for (Cell winner : edit.winners) {
+      Column column = edit.table.getColumn(winner.columnId());
+      Value inserted = Objects.requireNonNull(edit.change.findCell(column.id())).requireValue();
+      writeTemporaryValues(
+          edit.table,
+          column,
+          List.of(edit.change),
+          formatValueCondition(column, List.of(literals.formatValue(inserted))));
+    }
   }
 
   private void writeEditStatements(TableEdit edit) {

@@ -3,9 +3,9 @@ package io.syncline.storage;
 import io.syncline.core.SynclineException;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
-import io.syncline.storage.page.file.MainFileCopy;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.pages.file.MainFileCopy;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 

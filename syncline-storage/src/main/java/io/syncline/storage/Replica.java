@@ -5,53 +5,72 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
-import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.ValidationError;
 import io.syncline.core.time.Clock;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
+import io.syncline.pages.PageWriter;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.wal.WalBound;
+import io.syncline.pages.wal.WalManager;
+import io.syncline.pages.wal.WriteScheduler;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
-import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.Quarantine;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.conflict.ConcurrentDeletes;
 import io.syncline.storage.conflict.Conflicts;
+import io.syncline.storage.conflict.UnexaminedPeriod;
+import io.syncline.storage.drift.SealBlockerDetector;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.integrity.RowRepair;
+import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.MergeStart;
-import io.syncline.storage.merge.Merger;
+import io.syncline.storage.merge.MergeStores;
 import io.syncline.storage.merge.ResidualMerger;
 import io.syncline.storage.merge.RowRepairer;
-import io.syncline.storage.merge.SealPreparer;
-import io.syncline.storage.merge.SnapshotLoader;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.migration.OldApplication;
+import io.syncline.storage.migration.OnlineMigrator;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.ResidualBlocks;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.page.PageWriter;
+import io.syncline.storage.rebuild.load.MigratingLoad;
+import io.syncline.storage.rebuild.load.SnapshotLoader;
 import io.syncline.storage.report.Digest;
 import io.syncline.storage.report.StateViews;
 import io.syncline.storage.report.WriteHistory;
 import io.syncline.storage.row.RowClockStore;
-import io.syncline.storage.schema.OnlineMigrator;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.row.SnapshotFilter;
+import io.syncline.storage.seal.SealPreparer;
+import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.storage.sqlite.ReplicaFormat;
-import io.syncline.storage.wal.WalManager;
-import io.syncline.storage.wal.WriteScheduler;
+import io.syncline.storage.upgrade.RekeyedRows;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +85,15 @@ public final class Replica implements AutoCloseable {
   private final int siteId;
   private final Clock clock;
   private final ReplicaSchema schema;
+  private final SealBlockerDetector sealObstacles;
   private final Outbox outbox;
   private final SealedBatches sealedBatches;
   private final AppliedBatches appliedBatches;
-  private final HeldBatches heldBatches;
+  private final QuarantinedBatchStore heldBatches;
   private final WalManager walManager;
   private final WriteScheduler scheduler;
   private final SealPreparer sealPreparer;
+  private final IndexValueMonitor indexMonitor;
   private final ChangeReporter changeReporter;
   private @Nullable Merger merger;
   private MergeResult unreportedResult = new MergeResult();
@@ -84,14 +105,16 @@ public final class Replica implements AutoCloseable {
     this.clock = clock;
     siteId = (int) new Metadata(database).getLong(SITE_ID);
     schema = new ReplicaSchema(database, siteId, clock);
+    sealObstacles = new SealBlockerDetector(schema);
     changeReporter = new ChangeReporter(schema);
     outbox = new Outbox(database, siteId, clock);
     sealPreparer =
         new SealPreparer(
             database, outbox, schema, siteId, clock, task -> executors.compute().execute(task));
     sealedBatches = new SealedBatches(database);
+    indexMonitor = new IndexValueMonitor(database, schema, clock);
     appliedBatches = new AppliedBatches(database);
-    heldBatches = new HeldBatches(database);
+    heldBatches = new QuarantinedBatchStore(database);
     walManager = new WalManager(database.getFile(), task -> executors.checkpoint().execute(task));
     scheduler = new WriteScheduler(walManager, clock, LockSupport::parkNanos);
     scheduler.registerConnection(database);
@@ -113,6 +136,7 @@ public final class Replica implements AutoCloseable {
                 () -> {
                   createInternalObjects(database);
                   ReplicaFormat.recordFormat(database);
+                  FeatureLevelStore.writeLevel(database, FeatureLevel.HIGHEST);
                   new Metadata(database).setValue(SITE_ID, siteId);
                 }));
   }
@@ -121,13 +145,15 @@ public final class Replica implements AutoCloseable {
     Metadata.createTables(database);
     SealedBatches.createTables(database);
     AppliedBatches.createTables(database);
-    HeldBatches.createTables(database);
+    QuarantinedBatchStore.createTables(database);
     DroppedValues.createTables(database);
     Conflicts.createTables(database);
     Merger.createTables(database);
+    RekeyedRows.createTable(database);
     Outbox.createTables(database);
     ReplicaSchema.createTables(database);
     Differences.createTables(database);
+    LateEditQueue.createTables(database);
     StateViews.createViews(database);
   }
 
@@ -138,17 +164,20 @@ public final class Replica implements AutoCloseable {
         clock,
         database -> {
           ReplicaUpgrade.upgradeDatabase(database, clock);
-          database.runInTransaction(
-              () -> {
-                new Metadata(database).setValue(SITE_ID, siteId);
-                ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
-                schema.reinstallCapture();
-                Outbox outbox = new Outbox(database, siteId, clock);
-                outbox.recordSchemaVersion(schema.getVersion());
-                new Differences(database).clear();
-                FileWarnings.recordNewCopy(database, clock.getEpochMillis());
-                outbox.recordReceivedClock(Merger.readMaxClock(database));
-              });
+          TriggerRetry.runWithRetries(
+              () ->
+                  database.runInTransaction(
+                      () -> {
+                        new Metadata(database).setValue(SITE_ID, siteId);
+                        ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
+                        schema.reinstallCapture();
+                        Outbox outbox = new Outbox(database, siteId, clock);
+                        outbox.recordSchemaVersion(schema.getVersion());
+                        new Differences(database).clear();
+                        UnexaminedPeriod.recordNewReplica(database, siteId, clock.getEpochMillis());
+                        FileWarnings.recordNewCopy(database, clock.getEpochMillis());
+                        outbox.recordReceivedClock(MergeStores.readMaxClock(database));
+                      }));
         });
   }
 
@@ -177,6 +206,14 @@ public final class Replica implements AutoCloseable {
     return this;
   }
 
+  /**
+   * Makes merges keep the WAL below {@code maxByteCount}, at a higher cost per edit. Call it before
+   * any merge or seal.
+   */
+  public void limitWalSize(long maxByteCount) {
+    walManager.setBound(WalBound.ofBytes(maxByteCount, database.queryLong("PRAGMA page_size")));
+  }
+
   /** Overrides {@link WriterMode#readProperty}. Call it before any merge or seal. */
   public Replica setWriterMode(WriterMode writerMode) {
     this.writerMode = writerMode;
@@ -198,6 +235,15 @@ public final class Replica implements AutoCloseable {
                 }));
   }
 
+  StorageExecutors getExecutors() {
+    return executors;
+  }
+
+  /** Takes the executors and the writer mode of {@code other}. */
+  public Replica copySettings(Replica other) {
+    return setExecutors(other.executors).setWriterMode(other.writerMode);
+  }
+
   public int getSiteId() {
     return siteId;
   }
@@ -209,6 +255,16 @@ public final class Replica implements AutoCloseable {
 
   public ReplicaSchema getSchema() {
     return schema;
+  }
+
+  /** Returns why drift makes the outbox unfit for sealing until a repair, if it does. */
+  public Optional<String> findSealObstacle() {
+    return sealObstacles.findObstacle();
+  }
+
+  /** Returns the partitions that the tables hold. */
+  public Subscription getSubscription() {
+    return new PartitionStore(database).getSubscription();
   }
 
   public ChangeReporter getChangeReporter() {
@@ -232,7 +288,7 @@ public final class Replica implements AutoCloseable {
   }
 
   /** Returns, per stream, the offset up to which every batch is applied or held. */
-  public Map<Long, Long> getAppliedVector() {
+  public VersionVector getAppliedVector() {
     return appliedBatches.getVector();
   }
 
@@ -261,19 +317,27 @@ public final class Replica implements AutoCloseable {
    * @param clockCheck runs after the outbox was read and before the commit; throws to cancel
    */
   public List<BatchHeader> sealEdits(Runnable clockCheck) {
-    if (outbox.isEmpty() || schema.findSealObstacle().isPresent()) {
+    if (outbox.isEmpty() || findSealObstacle().isPresent()) {
       return List.of();
     }
+    return new OldApplication(database)
+        .restoreAndSeal(
+            schema.getCatalog(), columnCheck -> sealCheckedEdits(clockCheck, columnCheck));
+  }
+
+  private List<BatchHeader> sealCheckedEdits(Runnable clockCheck, Runnable columnCheck) {
     return getMerger()
         .sealEdits(
             sealPreparer,
             () -> {
               clockCheck.run();
-              if (schema.findSealObstacle().isPresent()) {
+              columnCheck.run();
+              if (findSealObstacle().isPresent()) {
                 throw new SynclineException(
                     "cannot seal: the schema was just changed outside a migration");
               }
-            });
+            },
+            changeReporter::reportChanges);
   }
 
   /**
@@ -286,14 +350,21 @@ public final class Replica implements AutoCloseable {
   }
 
   /**
-   * Applies a migration that awaits row clocks, and later ones. Call it before a snapshot load,
-   * which supplies their rows.
+   * Returns the newest schema version whose snapshot this replica can load. It exceeds the present
+   * one if the next migration awaits row clocks, because a snapshot supplies that migration's rows.
    */
-  public void applyAwaitingMigrations() {
-    if (heldBatches.listResidualBatchesAwaitingHistory(schema.getVersion() + 1).isEmpty()) {
-      return;
-    }
-    changeReporter.runAndReportMigrations(schema::applyPendingMigrations);
+  public int getMaxSnapshotVersion() {
+    // No depot sends the blocks of a partition that the site is leaving.
+    boolean awaitsBlocks =
+        schema.getCatalog().isPartitioned()
+            && schema
+                .findMigration(schema.getVersion() + 1)
+                .filter(next -> !new ResidualBlocks(database).hasAllBlocks(next))
+                .isPresent();
+    return !awaitsBlocks
+            && heldBatches.listResidualBatchesAwaitingHistory(schema.getVersion() + 1).isEmpty()
+        ? schema.getVersion()
+        : Math.min(schema.getLatestVersion(), schema.getPin().orElse(Integer.MAX_VALUE));
   }
 
   /** Runs {@link ResidualMerger#mergeBatches} in the open transaction of {@link #getDatabase}. */
@@ -324,7 +395,15 @@ public final class Replica implements AutoCloseable {
     MergeResult result =
         changeReporter.callAndReport(() -> getMerger().mergeBatches(batches, start, streamOffsets));
     resolveConcurrentDeletes();
+    indexMonitor.deferScan();
+    forwardRekeyedEdits(result);
     return result;
+  }
+
+  private void forwardRekeyedEdits(MergeResult result) {
+    if (!new RekeyedRows(database).isEmpty()) {
+      result.addResult(changeReporter.callAndReport(() -> getRepairer().forwardRekeyedEdits()));
+    }
   }
 
   private void resolveConcurrentDeletes() {
@@ -346,6 +425,8 @@ public final class Replica implements AutoCloseable {
     if (result.hasProgress()) {
       resolveConcurrentDeletes();
     }
+    indexMonitor.scanIfDue();
+    forwardRekeyedEdits(result);
     result.addResult(unreportedResult);
     unreportedResult = new MergeResult();
     return result;
@@ -381,25 +462,39 @@ public final class Replica implements AutoCloseable {
 
   /** Writes a snapshot, and returns false, leaving no usable file, if there are unsealed edits. */
   public boolean tryWriteSnapshot(Path target) {
-    return tryWriteSnapshot(target, DatabaseFiles::copyPages);
+    return tryWriteSnapshot(target, SnapshotFilter.NONE, DatabaseFiles::copyPages);
   }
 
-  /** Like {@link #tryWriteSnapshot(Path)}, with another way to copy the database to a file. */
-  public boolean tryWriteSnapshot(Path target, BiConsumer<Database, Path> copier) {
-    List<Obstacle> drift = schema.findDrift();
+  /**
+   * Like {@link #tryWriteSnapshot(Path)}, with a normalized filter and another way to copy the
+   * database to a file.
+   */
+  public boolean tryWriteSnapshot(
+      Path target, SnapshotFilter filter, BiConsumer<Database, Path> copier) {
+    if (filter.erasedVersion() > schema.getVersion()) {
+      throw new SynclineException(
+          Text.format(
+              "its tables are at schema version %d and have values that version %d drops; unpin it, fix its failed migration, or join with --pin",
+              schema.getVersion(), filter.erasedVersion()));
+    }
+    List<ValidationError> drift = schema.findDrift();
     if (!drift.isEmpty()) {
       throw new SynclineException(
           "cannot write a snapshot: the schema was changed outside a migration: " + drift.get(0));
     }
-    return SnapshotWriter.tryWriteSnapshot(
-        file -> copier.accept(database, file), target, siteId, clock);
+    return SnapshotWriter.tryWriteSnapshot(database, copier, target, filter, siteId, clock);
   }
 
   /** Seals the outbox and writes a snapshot, so call it only where the clock is trusted. */
   public void writeSnapshot(Path target) {
+    writeSnapshot(target, SnapshotFilter.NONE);
+  }
+
+  /** Like {@link #writeSnapshot(Path)}, with a normalized filter. */
+  public void writeSnapshot(Path target, SnapshotFilter filter) {
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPT_COUNT; attempt++) {
       sealEdits();
-      if (tryWriteSnapshot(target)) {
+      if (tryWriteSnapshot(target, filter, DatabaseFiles::copyPages)) {
         return;
       }
     }
@@ -411,12 +506,13 @@ public final class Replica implements AutoCloseable {
 
   /** Joins a snapshot at or below this schema version, keeping unsent edits and local objects. */
   public MergeResult mergeSnapshot(Path snapshotFile) {
-    applyAwaitingMigrations();
+
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
-    return new SnapshotCrossCheck(this, clock)
-        .checkJoin(
-            snapshotFile,
-            () -> changeReporter.callAndReport(() -> getMerger().mergeSnapshot(snapshotFile)));
+    return loadSnapshot(
+        snapshotFile,
+        /* isRebuild= */ false,
+        () -> getMerger().mergeSnapshot(snapshotFile),
+        MigratingLoad::mergeSnapshot);
   }
 
   /**
@@ -438,15 +534,67 @@ public final class Replica implements AutoCloseable {
   public MergeResult rebuildFromSnapshot(
       Path snapshotFile, Runnable clockCheck, Consumer<Interval> removalCheck) {
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
-    return new SnapshotCrossCheck(this, clock)
-        .checkRebuild(
+    Runnable seal = () -> sealEdits(clockCheck);
+    return loadSnapshot(
+        snapshotFile,
+        /* isRebuild= */ true,
+        () -> getMerger().rebuildFromSnapshot(snapshotFile, seal, removalCheck),
+        load -> load.replaceWithSnapshot(seal, removalCheck));
+  }
+
+  private MergeResult loadSnapshot(
+      Path snapshotFile,
+      boolean isRebuild,
+      Supplier<MergeResult> plainLoad,
+      Function<MigratingLoad, MergeResult> migratingLoad) {
+    SnapshotCrossCheck crossCheck = new SnapshotCrossCheck(this, clock, isRebuild);
+    int version = ReplicaSchema.readVersion(snapshotFile);
+    if (version <= schema.getVersion() || version > getMaxSnapshotVersion()) {
+      return crossCheck.checkLoad(snapshotFile, () -> changeReporter.callAndReport(plainLoad));
+    }
+    MergeResult result = new MergeResult();
+    MigratingLoad load =
+        new MigratingLoad(
+            schema,
+            scheduler,
             snapshotFile,
-            () ->
-                changeReporter.callAndReport(
-                    () ->
-                        getMerger()
-                            .rebuildFromSnapshot(
-                                snapshotFile, () -> sealEdits(clockCheck), removalCheck)));
+            () -> {
+              if (isRebuild) {
+                retainSnapshotPartitions(snapshotFile);
+              }
+              migrateInTransaction(version);
+              crossCheck.holdDisputedValues(snapshotFile);
+            });
+    changeReporter.runAndReportMigrations(() -> result.addResult(migratingLoad.apply(load)));
+    crossCheck.restoreDisputedValues();
+    return result;
+  }
+
+  /**
+   * Keeps the migrations in the transaction of a load from needing the rows of a partition that it
+   * removes.
+   */
+  private void retainSnapshotPartitions(Path snapshotFile) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      Subscription next = new PartitionStore(snapshot).getSubscription();
+      if (!next.covers(getSubscription())) {
+        new PartitionStore(database).setSubscription(next.intersectWith(getSubscription()));
+      }
+    }
+  }
+
+  /** Migrates to {@code version} with SQL alone, and holds the rows that await collected clocks. */
+  private void migrateInTransaction(int version) {
+    OptionalInt pin = schema.getPin();
+    WriterMode mode = writerMode;
+    schema.setPin(Math.max(schema.getVersion(), Math.min(version, pin.orElse(version))));
+    try {
+      setWriterMode(WriterMode.SQL);
+      schema.applyPendingMigrations();
+    } finally {
+      setWriterMode(mode);
+    }
+    pin.ifPresentOrElse(schema::setPin, schema::clearPin);
   }
 
   /** Returns a row's merged and sealed timestamps with the values that the table holds. */
@@ -465,7 +613,7 @@ public final class Replica implements AutoCloseable {
                     + sealedBatches.getUnacknowledgedEditCount(),
                 heldBatches.getEditCount(),
                 new DroppedValues(database).getValueCount(),
-                schema.findDrift().stream().map(Obstacle::toString).toList(),
+                schema.findDrift().stream().map(ValidationError::toString).toList(),
                 schema.findUnreplicatedTables()));
   }
 
@@ -494,7 +642,7 @@ public final class Replica implements AutoCloseable {
   }
 
   public Digest computeDigest() {
-    return Digest.compute(database, schema);
+    return Digest.compute(database, schema, Subscription.ALL);
   }
 
   private Merger getMerger() {
@@ -512,6 +660,7 @@ public final class Replica implements AutoCloseable {
         walManager;
         openMerger) {
       sealPreparer.close();
+      indexMonitor.runDeferredScan();
     }
   }
 }

@@ -1,13 +1,14 @@
 package io.syncline.storage;
 
-import io.syncline.core.schema.Obstacle;
+import io.syncline.core.schema.ValidationError;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.collection.Collector;
-import io.syncline.storage.schema.RepairReport;
-import io.syncline.storage.schema.SchemaRepair;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.drift.SchemaRepair;
+import io.syncline.storage.migration.RepairReport;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +26,11 @@ public final class ReplicaRepair {
           "_syncline_conflict",
           "_syncline_difference",
           "_syncline_dropped",
+          "_syncline_fold",
           "_syncline_missed",
           "_syncline_pending_update",
+          "_syncline_refused_partition",
+          "_syncline_rekeyed",
           "_syncline_restamping",
           "_syncline_skipped",
           "_syncline_verified_schema");
@@ -46,18 +50,18 @@ public final class ReplicaRepair {
   }
 
   /** Returns the missing objects of Syncline, and then the drift or the broken local objects. */
-  public List<Obstacle> findObstacles() {
-    List<Obstacle> obstacles = new ArrayList<>();
+  public List<ValidationError> findObstacles() {
+    List<ValidationError> obstacles = new ArrayList<>();
     for (InternalObject object : findMissingObjects()) {
       String fix =
           canRecreate(object)
               ? "run `syncline repair`"
               : "save the unsent edits with `syncline export`, then restore the site from a backup or join it again";
       obstacles.add(
-          new Obstacle(
+          new ValidationError(
               object.type + " " + object.name, "Syncline needs it, and it was dropped", fix));
     }
-    List<Obstacle> drift = replica.getSchema().findDrift();
+    List<ValidationError> drift = replica.getSchema().findDrift();
     obstacles.addAll(drift.isEmpty() ? replica.getSchema().findBrokenLocalObjects() : drift);
     return obstacles;
   }
@@ -137,14 +141,8 @@ public final class ReplicaRepair {
   }
 
   private String describeCause() {
-    List<Obstacle> obstacles = replica.getSchema().findBrokenLocalObjects();
-    List<String> triggerNames = replica.getSchema().listMergeTriggerNames();
-    if (!obstacles.isEmpty()) {
-      return obstacles.get(0).toString();
-    }
-    return triggerNames.isEmpty()
-        ? "`syncline quarantine` lists them"
-        : "Correct or drop the trigger that fails; merges fire " + String.join(", ", triggerNames);
+    List<ValidationError> obstacles = replica.getSchema().findBrokenLocalObjects();
+    return obstacles.isEmpty() ? "`syncline quarantine` lists them" : obstacles.get(0).toString();
   }
 
   private List<InternalObject> findMissingObjects() {
@@ -152,6 +150,9 @@ public final class ReplicaRepair {
         Set.copyOf(database.queryList("SELECT name FROM sqlite_schema", row -> row.getString(0)));
     try (Database expected = Database.createInMemory()) {
       Replica.createInternalObjects(expected);
+      if (replica.getSchema().getCatalog().isPartitioned()) {
+        new PartitionStore(expected).createObjects();
+      }
       return expected
           .queryList(
               "SELECT type, name, sql FROM sqlite_schema WHERE sql NOT NULL ORDER BY rowid",

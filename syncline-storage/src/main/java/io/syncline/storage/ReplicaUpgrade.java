@@ -1,40 +1,59 @@
 package io.syncline.storage;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.ConvertedKeyRepair;
+import io.syncline.storage.batch.DependencyUpgrade;
 import io.syncline.storage.batch.DroppedValues;
-import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.FoldedClockStore;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SkippedEntries;
+import io.syncline.storage.capture.EnforcingIndexUpgrade;
+import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.log.AppliedVectorStore;
+import io.syncline.storage.migration.OldApplication;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.ResidualBlocks;
+import io.syncline.storage.migration.StagedEdits;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.RestampingUpgrade;
 import io.syncline.storage.report.StateViews;
 import io.syncline.storage.row.RowClockStore;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.schema.ResidualBlocks;
-import io.syncline.storage.schema.StagedEdits;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
+import io.syncline.storage.sqlite.UpgradeStep;
+import io.syncline.storage.upgrade.RekeyedRows;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Converts a replica or snapshot of an earlier format to the current one, in one transaction. */
 final class ReplicaUpgrade {
+  /** The steps from version 3 to version 4, in their order. */
+  private static final List<UpgradeStep> VERSION_4_STEPS =
+      List.of(
+          AppliedVectorStore.UPGRADE,
+          CollectionCuts.UPGRADE,
+          new RestampingUpgrade(),
+          FoldedClockStore::upgradeTable,
+          LateEditQueue::createTables,
+          OldApplication::upgradePin,
+          RekeyedRows::createTable,
+          new DependencyUpgrade(),
+          new EnforcingIndexUpgrade());
 
   private ReplicaUpgrade() {}
 
   /** Does nothing if {@code database} is current. */
   static void upgradeDatabase(Database database, Clock clock) {
-    if (!isCurrent(database)) {
+    if (!ReplicaFormat.isCurrent(database)) {
       database.runInTransaction(
           () -> {
-            if (!isCurrent(database)) { // Another process may have upgraded it meanwhile.
-              if (ReplicaFormat.readVersion(database) == 1) {
-                ReplicaFormat.recordFormat(database);
-                upgradeVersion1(database);
-              }
-              extendVersion2(database, clock);
+            if (!ReplicaFormat.isCurrent(database)) { // Another process may have upgraded it.
+              convertDatabase(database, clock);
             }
           });
     }
@@ -45,12 +64,44 @@ final class ReplicaUpgrade {
    */
   static void upgradeSnapshot(Path snapshotFile, Clock clock) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
-      if (isCurrent(snapshot)) {
+      if (ReplicaFormat.isCurrent(snapshot)) {
         return;
       }
     }
     try (Database snapshot = Database.createWithRollbackJournal(snapshotFile)) {
       upgradeDatabase(snapshot, clock);
+    }
+  }
+
+  /** Converts a snapshot of the current version to version 3, in the caller's transaction. */
+  static void downgradeSnapshot(Database snapshot) {
+    for (int index = VERSION_4_STEPS.size() - 1; index >= 0; index--) {
+      VERSION_4_STEPS.get(index).downgradeSnapshot(snapshot);
+    }
+    ReplicaFormat.recordVersion3(snapshot);
+  }
+
+  /** Tables come first, because the views and triggers refer to them. */
+  private static void convertDatabase(Database database, Clock clock) {
+    long version = ReplicaFormat.readVersion(database);
+    ReplicaFormat.recordFormat(database);
+    if (version == 1) {
+      upgradeVersion1(database);
+    }
+    if (version <= 2) {
+      upgradeVersion2(database);
+    }
+    VERSION_4_STEPS.forEach(step -> step.upgradeDatabase(database));
+    StateViews.createViews(database);
+    Differences.createView(database);
+    Conflicts.createView(database);
+    int siteId = (int) new Metadata(database).getLong(Replica.SITE_ID);
+    ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
+    if (schema.findDrift().isEmpty()) {
+      schema.reinstallCapture();
+    }
+    if (version <= 2) {
+      new ConvertedKeyRepair(database, schema.getCatalog()).resealBatches(clock.getEpochMillis());
     }
   }
 
@@ -64,27 +115,11 @@ final class ReplicaUpgrade {
     Conflicts.createTables(database);
   }
 
-  /** Each step is idempotent. Tables come first, because the triggers and views refer to them. */
-  private static void extendVersion2(Database database, Clock clock) {
-    ReplicaFormat.recordFormat(database);
-    HeldBatches.extendTable(database);
-    new HeldBatches(database).resetRequiredVersions();
+  private static void upgradeVersion2(Database database) {
+    QuarantinedBatchStore.extendTable(database);
+    new QuarantinedBatchStore(database).resetRequiredVersions();
     Outbox.extendClockTables(database);
     SkippedEntries.markReplica(database);
     ResidualBlocks.extendTable(database);
-    StateViews.createViews(database);
-    Differences.createView(database);
-    Conflicts.createView(database);
-    int siteId = (int) new Metadata(database).getLong(Replica.SITE_ID);
-    ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
-    if (schema.findDrift().isEmpty()) {
-      schema.reinstallCapture();
-    }
-    new ConvertedKeyRepair(database, schema.getCatalog()).resealBatches(clock.getEpochMillis());
-  }
-
-  private static boolean isCurrent(Database database) {
-    return ReplicaFormat.readVersion(database) == ReplicaFormat.VERSION
-        && ReplicaFormat.hasCurrentRevision(database);
   }
 }

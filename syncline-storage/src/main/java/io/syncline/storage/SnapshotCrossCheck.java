@@ -8,39 +8,44 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.CommonHistory;
 import io.syncline.storage.batch.Delivery;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.integrity.BitErrors;
-import io.syncline.storage.integrity.ContentScanner;
-import io.syncline.storage.integrity.HeldValues;
+import io.syncline.storage.integrity.DifferingRowScanner;
+import io.syncline.storage.integrity.DisputedValueStore;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.integrity.RowVersion;
-import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.merge.StorageExecutors;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.SpooledCells;
 import io.syncline.storage.row.ValueSpool;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a snapshot from silently overwriting the last intact copy of a value. Two values with one
  * timestamp show that either the snapshot or this site is damaged, but not which. This site's value
- * becomes one of the {@link HeldValues} before the load, so a crash cannot lose it.
+ * becomes one of the {@link DisputedValueStore} before the load, so a crash cannot lose it.
  */
 final class SnapshotCrossCheck {
   private static final int ROWS_PER_TRANSACTION = 32;
@@ -52,13 +57,16 @@ final class SnapshotCrossCheck {
 
   private final Replica replica;
   private final Database database;
-  private final Catalog catalog;
+  private Catalog catalog;
   private final Clock clock;
   private final ValueSpool spool;
-  private boolean isRebuild;
+  private final boolean isRebuild;
 
   /** False if a collected timestamp can be that of an edit which only one side has. */
   private boolean hasCommonHistory;
+
+  /** False in the transaction of a migration, whose tables no other connection can read. */
+  private boolean areRowsCommitted;
 
   /** The rows that a depot should check against its log. */
   private final Map<RowReference, SpooledDisputes> disputesByRow = new TreeMap<>();
@@ -79,8 +87,14 @@ final class SnapshotCrossCheck {
 
   private record SpooledRow(RowState stateWithoutCells, SpooledCells cells) {}
 
-  /** Use an instance for one load. */
-  SnapshotCrossCheck(Replica replica, Clock clock) {
+  /**
+   * Use an instance for one load.
+   *
+   * @param isRebuild whether a revoked depot can have forged a disputed value. The site then shows
+   *     it only if a flipped bit in the snapshot explains it
+   */
+  SnapshotCrossCheck(Replica replica, Clock clock, boolean isRebuild) {
+    this.isRebuild = isRebuild;
     this.replica = replica;
     this.clock = clock;
     database = replica.getDatabase();
@@ -90,22 +104,25 @@ final class SnapshotCrossCheck {
             database.getFile().toAbsolutePath().resolveSibling(""), MIN_SPILLED_VALUE_BYTES);
   }
 
-  /** Runs {@code join}, and keeps this site's disputed values until a comparison decides. */
-  MergeResult checkJoin(Path snapshotFile, Supplier<MergeResult> join) {
-    findDisputes(snapshotFile);
-    forEachRowGroup(rows -> database.runInTransaction(() -> rows.forEach(this::holdValues)));
-    MergeResult result = join.get();
-    forEachRowGroup(this::restoreRows);
+  /** Runs {@code load}, and keeps this site's disputed values until a comparison decides. */
+  MergeResult checkLoad(Path snapshotFile, Supplier<MergeResult> load) {
+    areRowsCommitted = true;
+    holdDisputedValues(snapshotFile);
+    MergeResult result = load.get();
+    restoreDisputedValues();
     return result;
   }
 
-  /**
-   * Runs {@code rebuild}. A revoked depot can have forged a disputed value, so the site shows it
-   * only if a flipped bit in the snapshot explains it.
-   */
-  MergeResult checkRebuild(Path snapshotFile, Supplier<MergeResult> rebuild) {
-    isRebuild = true;
-    return checkJoin(snapshotFile, rebuild);
+  /** Call it before the load, at the schema version that the load will have. */
+  void holdDisputedValues(Path snapshotFile) {
+    catalog = replica.getSchema().getCatalog();
+    findDisputes(snapshotFile);
+    forEachRowGroup(rows -> database.runInTransaction(() -> rows.forEach(this::holdValues)));
+  }
+
+  /** Call it after the load has committed. */
+  void restoreDisputedValues() {
+    forEachRowGroup(this::restoreRows);
   }
 
   private void findDisputes(Path snapshotFile) {
@@ -133,20 +150,67 @@ final class SnapshotCrossCheck {
                     // The snapshot can have unmerged edits before this site's horizon.
                     CommonHistory history =
                         new CommonHistory(database, snapshot, /* hasOldEdits= */ false);
-                    ContentScanner.forEachDifferingPart(
-                        database,
-                        selectCommonTables(catalog, snapshotCatalog),
-                        snapshot,
-                        selectCommonTables(snapshotCatalog, catalog),
-                        ScanPosition.START,
-                        Long.MAX_VALUE,
-                        rows -> compareRows(snapshot, snapshotCatalog, history, rows));
+                    compareTables(snapshot, snapshotCatalog, history);
                     return true;
                   });
             }
             return true;
           });
     }
+  }
+
+  /**
+   * The calling thread waits, so one worker at a time can use its connections in {@link
+   * #compareRows}.
+   */
+  private void compareTables(Database snapshot, Catalog snapshotCatalog, CommonHistory history) {
+    RowClockStore clocks = new RowClockStore(snapshot);
+    Queue<Table> tables =
+        selectCommonTables(catalog, snapshotCatalog).stream()
+            .sorted(Comparator.comparingLong(clocks::getByteCount).reversed())
+            .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
+    (areRowsCommitted ? replica.getExecutors() : StorageExecutors.DIRECT)
+        .runWorkers(
+            areRowsCommitted ? tables.size() : 1,
+            () -> {
+              try (DifferingRowScanner scanner =
+                  areRowsCommitted
+                      ? new DifferingRowScanner(database.getFile(), snapshot.getFile())
+                      : new DifferingRowScanner(database, snapshot.getFile())) {
+                CommonHistory workerHistory = scanner.readHistory();
+                for (Table table = tables.poll(); table != null; table = tables.poll()) {
+                  scanner.scanTable(
+                      table,
+                      snapshotCatalog.getTable(table.getId()),
+                      difference -> mayBeDisputed(difference, workerHistory),
+                      rows -> compareRows(snapshot, snapshotCatalog, history, rows));
+                }
+              }
+            });
+  }
+
+  /** Returns false if the timestamps alone show that edits explain {@code difference}. */
+  private boolean mayBeDisputed(DifferingRowScanner.Difference difference, CommonHistory history) {
+    RowState own = difference.clock();
+    RowState other = difference.snapshotClock();
+    for (Column column : difference.columns()) {
+      if (canBeSameWrite(getWriteTime(own, column), getWriteTime(other, column), history)
+          && (column.derivation() == null || containsWrites(own, other, history))) {
+        return true;
+      }
+    }
+    return isRebuild && difference.columns().isEmpty();
+  }
+
+  private static Timestamp getWriteTime(RowState row, Column column) {
+    Cell cell = row.findCell(column.id());
+    return cell == null ? Timestamp.ZERO : cell.timestamp();
+  }
+
+  private static boolean canBeSameWrite(Timestamp time, Timestamp other, CommonHistory history) {
+    return time.equals(other)
+        || (history.findDelivery(other) == Delivery.COMMON
+            && history.findDelivery(time) == Delivery.COMMON);
   }
 
   /** Returns the live tables of {@code source} that {@code other} has with the same keys. */
@@ -162,7 +226,7 @@ final class SnapshotCrossCheck {
         .toList();
   }
 
-  private void compareRows(
+  private synchronized void compareRows(
       Database snapshot, Catalog snapshotCatalog, CommonHistory history, Set<RowReference> rows) {
     try (RowStateReader states = new RowStateReader(database, replica.getOutbox(), catalog, rows);
         RowStateReader snapshotStates = new RowStateReader(snapshot)) {
@@ -292,15 +356,13 @@ final class SnapshotCrossCheck {
 
   private static boolean isDisputed(Cell cell, Cell other, CommonHistory history) {
     return !Objects.equals(cell.value(), other.value())
-        && (cell.timestamp().equals(other.timestamp())
-            || (history.findDelivery(cell.timestamp()) == Delivery.COMMON
-                && history.findDelivery(other.timestamp()) == Delivery.COMMON));
+        && canBeSameWrite(cell.timestamp(), other.timestamp(), history);
   }
 
   private void holdValues(RowReference row) {
     SpooledRow missingRow = missingRows.get(row);
     if (missingRow != null) {
-      new HeldValues(database)
+      new DisputedValueStore(database)
           .holdRow(
               catalog.getTable(row.tableId()),
               missingRow.stateWithoutCells.withCells(missingRow.cells.readCells()));
@@ -308,8 +370,9 @@ final class SnapshotCrossCheck {
     SpooledDisputes disputes = Objects.requireNonNull(disputesByRow.get(row));
     Iterator<Cell> replacements = disputes.replacements.readCells().iterator();
     for (Cell cell : disputes.ownCells.readCells()) {
-      new HeldValues(database)
-          .holdValue(row, cell.requireValue(), replacements.next(), HeldValues.SNAPSHOT_NAME);
+      new DisputedValueStore(database)
+          .holdValue(
+              row, cell.requireValue(), replacements.next(), DisputedValueStore.SNAPSHOT_NAME);
     }
   }
 
@@ -333,7 +396,7 @@ final class SnapshotCrossCheck {
     Table table = catalog.getTable(row.tableId());
     RowVersion loaded =
         database.callInSnapshot(() -> RowVersion.readVersion(database, table, row.key()));
-    List<Value> heldValues = new HeldValues(database).restoreValues(loaded).values();
+    List<Value> heldValues = new DisputedValueStore(database).restoreValues(loaded).values();
     List<Value> values = loaded.values() == null ? null : new ArrayList<>(loaded.values());
     for (int columnId :
         Objects.requireNonNull(disputesByRow.get(row)).restoredColumnIds.stream().toArray()) {
@@ -346,7 +409,7 @@ final class SnapshotCrossCheck {
         RowRepair.Action.RESTORE,
         loaded,
         new RowVersion(table, row.key(), loaded.clock(), values),
-        HeldValues.SNAPSHOT_NAME);
+        DisputedValueStore.SNAPSHOT_NAME);
   }
 
   private void forEachRowGroup(Consumer<List<RowReference>> consumer) {

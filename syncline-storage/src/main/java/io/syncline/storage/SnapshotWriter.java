@@ -4,23 +4,28 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.time.Clock;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.SchemaTable;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.report.SyncProblem;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.SchemaTable;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.storage.row.SnapshotFilter;
+import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.sqlite.FeatureLevelStore;
+import io.syncline.storage.upgrade.RekeyedRows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** Writes a copy of a replica without anything that belongs to its site. */
 final class SnapshotWriter {
@@ -34,14 +39,24 @@ final class SnapshotWriter {
    * site's first merges split a page for nearly every row. The slack can hold remnants of the
    * site's own tables and of rows deleted before adoption, so it is erased.
    */
-  static boolean tryWriteSnapshot(Consumer<Path> copier, Path target, int siteId, Clock clock) {
+  static boolean tryWriteSnapshot(
+      Database source,
+      BiConsumer<Database, Path> copier,
+      Path target,
+      SnapshotFilter filter,
+      int siteId,
+      Clock clock) {
     try {
       Files.deleteIfExists(target);
     } catch (IOException e) {
       throw new SynclineException(Text.format("cannot replace %s: %s", target, e), e);
     }
-    copier.accept(target);
-    List<Integer> rootPageNumbers;
+    if (filter.subscription().isAll()) {
+      copier.accept(source, target);
+    } else if (!SubscriptionCopier.tryCopyReplica(source, target, filter.subscription(), clock)) {
+      return false;
+    }
+
     try (Database copy = Database.open(target, clock)) {
       copy.executeScript("PRAGMA synchronous = OFF"); // No snapshot is used after a restart.
       Outbox outbox = new Outbox(copy, siteId, clock);
@@ -49,14 +64,29 @@ final class SnapshotWriter {
         return false;
       }
       copy.runInTransaction(
-          () -> removeSiteState(copy, new ReplicaSchema(copy, siteId, clock), outbox));
-      copy.executeScript("PRAGMA journal_mode = DELETE");
+          () -> {
+            ReplicaSchema schema = new ReplicaSchema(copy, siteId, clock);
+            removeSiteState(copy, schema, outbox);
+            DroppedValueEraser.eraseValues(copy, schema, outbox, filter);
+            if (!FeatureLevelStore.readLevel(copy).isAtLeast(FeatureLevel.LEVEL_4)) {
+              ReplicaUpgrade.downgradeSnapshot(copy);
+            }
+          });
+    }
+    eraseUnusedBytes(target, clock);
+    return true;
+  }
+
+  /** No connection may have {@code file} open. It ends in rollback journal mode. */
+  static void eraseUnusedBytes(Path file, Clock clock) {
+    List<Integer> rootPageNumbers;
+    try (Database copy = Database.open(file, clock)) {
+      copy.executeScript("PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE");
       rootPageNumbers =
           copy.queryList(
               "SELECT rootpage FROM sqlite_schema WHERE rootpage > 0", row -> row.getInt(0));
     }
-    PageScrubber.eraseUnusedBytes(target, rootPageNumbers);
-    return true;
+    PageScrubber.eraseUnusedBytes(file, rootPageNumbers);
   }
 
   /** DROP fails for a virtual table whose module or tokenizer only the application has. */
@@ -88,9 +118,11 @@ final class SnapshotWriter {
             Comparator.comparing(SchemaObject::isTable)
                 .thenComparing(object -> !object.sql().startsWith("CREATE VIRTUAL")))
         .forEach(object -> dropObject(copy, object));
+    new RekeyedRows(copy).clear();
     new SealedBatches(copy).clear();
     new Conflicts(copy).clear();
     new Differences(copy).clear();
+    new LateEditQueue(copy).clear();
     outbox.clear();
     schema.clearSiteState();
     new SyncProblem("", false).storeProblem(copy);

@@ -3,7 +3,7 @@ package io.syncline.storage;
 import io.syncline.core.value.Value;
 import io.syncline.core.value.Value.RealValue;
 import io.syncline.core.value.Value.TextValue;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -1,6 +1,7 @@
 package io.syncline.cli.admin;
 
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
@@ -18,6 +19,7 @@ import io.syncline.sync.runtime.Address;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,7 +39,7 @@ public final class AdminServer implements AutoCloseable {
   private record Response(int statusCode, String contentType, String body) {}
 
   private interface Route {
-    Response createResponse(String path) throws IOException;
+    Response createResponse(URI uri) throws IOException;
   }
 
   /** Binds {@code address}. Requests wait until {@link #startServing}. */
@@ -49,10 +51,10 @@ public final class AdminServer implements AutoCloseable {
   /** Answers requests from {@code source} until this server is closed. */
   public void startServing(String token, AdminSource source) {
 
-    addRoute("/", path -> routeAuthenticatedRequest(path, source))
+    addRoute("/", uri -> routeAuthenticatedRequest(uri, source))
         .setAuthenticator(new AdminAuthenticator(token));
-    addRoute("/healthz", path -> new Response(HTTP_OK, PLAIN_TEXT, "ok\n"));
-    addRoute("/readyz", path -> checkReadiness(source));
+    addRoute("/healthz", uri -> new Response(HTTP_OK, PLAIN_TEXT, "ok\n"));
+    addRoute("/readyz", uri -> checkReadiness(source));
     server.setExecutor(executor);
     server.start();
   }
@@ -94,18 +96,27 @@ public final class AdminServer implements AutoCloseable {
         : new Response(HTTP_UNAVAILABLE, PLAIN_TEXT, "not ready; the page and log say why\n");
   }
 
-  private static Response routeAuthenticatedRequest(String path, AdminSource source)
+  private static Response routeAuthenticatedRequest(URI uri, AdminSource source)
       throws IOException {
-    return switch (path) {
+    return switch (uri.getPath()) {
       case "/" -> loadAsset("index.html", "text/html");
       case "/admin.css" -> loadAsset("admin.css", "text/css");
       case "/admin.js" -> loadAsset("admin.js", "text/javascript");
-      case "/fleet.json" ->
-          new Response(
-              HTTP_OK, "application/json", JsonFormat.formatJson(source.createFleetReport()));
+      case "/fleet.json" -> answerQuery(Objects.requireNonNullElse(uri.getRawQuery(), ""), source);
       case "/metrics" -> new Response(HTTP_OK, "text/plain; version=0.0.4", source.scrapeMetrics());
       default -> new Response(HTTP_NOT_FOUND, PLAIN_TEXT, "not found\n");
     };
+  }
+
+  private static Response answerQuery(String rawQuery, AdminSource source) {
+    DeviceQuery query;
+    try {
+      query = DeviceQuery.parseQuery(rawQuery);
+    } catch (IllegalArgumentException exception) {
+      return new Response(HTTP_BAD_REQUEST, PLAIN_TEXT, exception.getMessage() + "\n");
+    }
+    return new Response(
+        HTTP_OK, "application/json", JsonFormat.formatJson(source.createFleetReport(query)));
   }
 
   private static Response loadAsset(String name, String contentType) throws IOException {
@@ -140,7 +151,7 @@ public final class AdminServer implements AutoCloseable {
       return new Response(HTTP_BAD_METHOD, PLAIN_TEXT, "the admin server is read-only\n");
     }
     try {
-      return route.createResponse(exchange.getRequestURI().getPath());
+      return route.createResponse(exchange.getRequestURI());
     } catch (IOException | RuntimeException exception) {
       LOGGER.warn("admin request failed: path={}", exchange.getRequestURI(), exception);
       return new Response(HTTP_INTERNAL_ERROR, PLAIN_TEXT, "failed; the depot's log says why\n");

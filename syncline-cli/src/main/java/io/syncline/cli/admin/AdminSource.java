@@ -11,5 +11,5 @@ public interface AdminSource {
   String scrapeMetrics();
 
   /** Returns everything that the page shows. */
-  Report createFleetReport();
+  Report createFleetReport(DeviceQuery query);
 }

@@ -42,8 +42,8 @@ public final class DepotAdminSource implements AdminSource {
   }
 
   @Override
-  public Report createFleetReport() {
-    return observeDepot().createReport();
+  public Report createFleetReport(DeviceQuery query) {
+    return observeDepot().createReport(query);
   }
 
   private DepotObservation observeDepot() {

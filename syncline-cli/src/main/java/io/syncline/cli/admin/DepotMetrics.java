@@ -72,10 +72,14 @@ final class DepotMetrics {
         state -> state.stats().isIsolated() ? 1 : 0);
     addGauge(
         "problems",
-        "Storage failures and schema drift of this depot",
+        "Storage failures, overload and schema drift of this depot",
         state -> state.listProblems().size());
     addGauge(
         "device.connections", "Connected devices", state -> state.stats().deviceConnectionCount());
+    addGauge(
+        "watcher.lag.seconds",
+        "Longest wait of entries for a watching device",
+        state -> state.stats().maxWatcherLagMillis() / 1000.0);
     addGauge("depot.connections", "Linked depots", state -> state.stats().depotConnectionCount());
     addGauge(
         "log.bytes", "Size of the retained log", state -> (double) state.stats().logByteCount());

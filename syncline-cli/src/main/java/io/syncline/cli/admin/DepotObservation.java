@@ -8,9 +8,14 @@ import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.SiteStatus;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,6 +33,10 @@ record DepotObservation(
     ViolationMonitor.@Nullable Result violations,
     boolean isViolationCheckPending) {
   private static final Duration STALE_AGE = Duration.ofDays(1);
+  private static final List<Duration> SYNC_AGE_BOUNDS =
+      List.of(Duration.ofHours(1), Duration.ofDays(1), Duration.ofDays(7));
+  private static final int MAX_LISTED_REFUSAL_COUNT = 50;
+  private static final int MAX_LISTED_GROUP_COUNT = 200;
 
   /** Returns the conditions that need an operator. */
   List<String> listProblems() {
@@ -76,11 +85,34 @@ record DepotObservation(
   }
 
   long countStaleDevices() {
-    return streamDevices().filter(device -> device.isUnsyncedSince(time.minus(STALE_AGE))).count();
+    return countStaleDevices(STALE_AGE);
+  }
+
+  private long countStaleDevices(Duration staleAge) {
+    return streamDevices().filter(device -> device.isUnsyncedSince(time.minus(staleAge))).count();
   }
 
   /** Returns the fields that {@code admin.js} reads. */
-  Report createReport() {
+  Report createReport(DeviceQuery query) {
+    Set<FleetMember> listedSites = new LinkedHashSet<>();
+    members.stream()
+        .filter(member -> member.identity().role().isDepot() && !member.isRevoked())
+        .forEach(listedSites::add);
+    List<FleetMember> refusedSites = listRefusedSites();
+    listedSites.addAll(refusedSites);
+    Report devicePages = new Report();
+    query
+        .selectDevices(this)
+        .forEach(
+            (filter, devices) -> {
+              List<FleetMember> page = query.selectPage(devices);
+              listedSites.addAll(page);
+              devicePages.addField(
+                  filter,
+                  new Report()
+                      .addField("count", devices.size())
+                      .addField("site_ids", listSiteIds(page)));
+            });
     return new Report()
         .addField("site", siteName)
         .addField("time", time)
@@ -110,14 +142,78 @@ record DepotObservation(
         .addField("unapplied_byte_count", stats.unappliedByteCount())
         .addField("dropped_value_count", replica.droppedValueCount())
         .addField("fleet_conflict_count", countFleetConflicts())
-        .addField("quarantine", quarantineGroups)
+        .addField("quarantine", quarantineGroups.stream().limit(MAX_LISTED_GROUP_COUNT).toList())
+        .addField("quarantine_group_count", quarantineGroups.size())
+        .addField("device_count", streamDevices().count())
+        .addField("stale_device_count", countStaleDevices(query.staleAge()))
+        .addField(
+            "holding_site_count",
+            members.stream()
+                .filter(member -> !member.isRevoked())
+                .map(FleetMember::lastSync)
+                .filter(sync -> sync != null && sync.quarantinedEditCount() > 0)
+                .count())
+        .addField("versions", describeVersions())
+        .addField("device_pages", devicePages)
+        .addField("clock_refusal_site_ids", listSiteIds(refusedSites))
         .addField("depots", stats.peers().stream().map(DepotObservation::describePeer).toList())
         .addField("sync_rounds", stats.recentRounds().stream().map(this::describeRound).toList())
-        .addField(
-            "sites",
-            members.stream()
-                .map(member -> member.createReport(ProblemSummary::removeDetails))
-                .toList());
+        .addField("sites", listedSites.stream().map(DepotObservation::describeSite).toList());
+  }
+
+  private static Report describeSite(FleetMember member) {
+    SiteStatus.Sync sync = member.lastSync();
+    return member
+        .createReport(ProblemSummary::removeDetails)
+        .addField("site_id", member.identity().siteId())
+        .addField("duration_millis", sync == null ? 0 : sync.durationMillis());
+  }
+
+  private static List<Integer> listSiteIds(List<FleetMember> sites) {
+    return sites.stream().map(member -> member.identity().siteId()).toList();
+  }
+
+  /** Returns the sites that are still refused first, and then the latest refusals. */
+  private List<FleetMember> listRefusedSites() {
+    return members.stream()
+        .filter(member -> !member.isRevoked() && member.lastRefusal() != null)
+        .sorted(
+            Comparator.comparing(FleetMember::isClockRefused)
+                .thenComparingLong(
+                    member -> Objects.requireNonNull(member.lastRefusal()).epochMillis())
+                .reversed())
+        .limit(MAX_LISTED_REFUSAL_COUNT)
+        .toList();
+  }
+
+  /** Counts the devices of each schema version between the {@link #SYNC_AGE_BOUNDS}. */
+  private List<Report> describeVersions() {
+    Map<Integer, long[]> countsByVersion = new TreeMap<>(Comparator.reverseOrder());
+    streamDevices()
+        .forEach(
+            device -> {
+              SiteStatus.Sync sync = device.lastSync();
+              long ageMillis =
+                  sync == null ? Long.MAX_VALUE : time.toEpochMilli() - sync.epochMillis();
+              int ageIndex =
+                  (int)
+                      SYNC_AGE_BOUNDS.stream()
+                          .filter(bound -> ageMillis >= bound.toMillis())
+                          .count();
+              long[] counts =
+                  countsByVersion.computeIfAbsent(
+                      sync == null ? -1 : sync.schemaVersion(),
+                      unused -> new long[SYNC_AGE_BOUNDS.size() + 1]);
+              counts[ageIndex]++;
+            });
+    List<Report> versions = new ArrayList<>();
+    countsByVersion.forEach(
+        (version, counts) ->
+            versions.add(
+                new Report()
+                    .addField("schema_version", version < 0 ? null : version)
+                    .addField("counts_by_age", Arrays.stream(counts).boxed().toList())));
+    return versions;
   }
 
   private Stream<FleetMember> streamDevices() {

@@ -59,27 +59,35 @@ final class FleetHealth {
         new Check(
             "this_depot",
             "Problems of this depot",
-            "Run 'syncline status' here and follow its message. The directory logs/ of this site has the details.",
+            "Run 'syncline status DIR' here and follow its message. The directory logs/ of this site has the details.",
             ownProblems),
         new Check(
             "unreachable_depots",
             "Unreachable depots",
-            "Start 'syncline serve' there and check its network. If it is lost for good, run 'syncline revoke' at headquarters.",
+            "Start 'syncline serve DIR' there and check its network. If it is lost for good, run 'syncline revoke DIR NAME' at headquarters.",
             listUnreachableDepots(observation)),
         new Check(
             "failing_depots",
             "Depots that cannot sync or merge",
-            "Run 'syncline status' there and follow its message.",
+            "Run 'syncline status DIR' there and follow its message.",
             listProblems(others, true)),
+        new Check(
+            "pinned_depots",
+            "Pinned depots that hold edits back",
+            "Run 'syncline unpin DIR' there once its application supports the new schema.",
+            observation.members().stream()
+                .filter(FleetHealth::isPinnedDepotHoldingEdits)
+                .map(FleetHealth::getName)
+                .toList()),
         new Check(
             "failing_devices",
             "Devices whose last sync was incomplete",
-            "Run 'syncline sync' there and follow its message. Their edits are saved.",
+            "Run 'syncline sync DIR' there and follow its message. Their edits are saved.",
             listProblems(others, false)),
         new Check(
             "damaged_files",
-            "Sites with differing or recently repaired rows, or a second copy",
-            "Run 'syncline status' there and follow its warnings.",
+            "Sites with differing or recently repaired rows, or whose credentials are in use twice",
+            "Run 'syncline status DIR' there and follow its warnings.",
             observation.members().stream()
                 .filter(member -> !member.isRevoked())
                 .flatMap(
@@ -93,7 +101,7 @@ final class FleetHealth {
         new Check(
             "unreleased_edits",
             "Sites with edits that only a revoked depot had",
-            "At headquarters, review them with 'syncline quarantine', and apply them with --release.",
+            "At headquarters, review them with 'syncline quarantine DIR', and apply them with --release.",
             observation.unverifiedAuthors()),
         new Check(
             "refused_clocks",
@@ -103,7 +111,7 @@ final class FleetHealth {
         new Check(
             CONSTRAINT_CHECK_NAME,
             "Constraints that merged rows break",
-            "Run 'syncline violations' to list the rows, then edit or delete them on any site.",
+            "Run 'syncline violations DIR' to list the rows, then edit or delete them on any site.",
             Stream.ofNullable(observation.violations())
                 .flatMap(result -> result.constraints().stream())
                 .map(count -> count.tableName() + ": " + count.constraint())
@@ -141,6 +149,15 @@ final class FleetHealth {
                     .map(problem -> getName(member) + ": " + problem)
                     .stream())
         .toList();
+  }
+
+  private static boolean isPinnedDepotHoldingEdits(FleetMember member) {
+    SiteStatus.Sync sync = member.lastSync();
+    return member.identity().role().isDepot()
+        && !member.isRevoked()
+        && sync != null
+        && sync.pinnedVersion() != null
+        && sync.quarantinedEditCount() > 0;
   }
 
   private static String getName(FleetMember member) {

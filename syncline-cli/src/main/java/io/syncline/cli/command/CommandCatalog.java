@@ -13,12 +13,15 @@ public final class CommandCatalog {
           "migrate",
           "enroll",
           "join",
+          "partition",
+          "subscribe",
           "serve",
           "sync",
           "sql",
           "pin",
           "unpin",
           "status",
+          "review",
           "quarantine",
           "violations",
           "digest",
@@ -28,12 +31,14 @@ public final class CommandCatalog {
           "conflicts",
           "export",
           "revoke",
+          "confirm-clock",
           "backup",
           "restore",
           "snapshot",
           "recover",
           "repair",
           "skip",
+          "raise-level",
           "completion");
 
   private CommandCatalog() {}
@@ -47,12 +52,15 @@ public final class CommandCatalog {
       case "migrate" -> new MigrateCommand();
       case "enroll" -> new EnrollCommand();
       case "join" -> new JoinCommand();
+      case "partition" -> new PartitionCommand();
+      case "subscribe" -> new SubscribeCommand();
       case "serve" -> new ServeCommand();
       case "sync" -> new SyncCommand();
       case "sql" -> new SqlCommand();
       case "pin" -> new PinCommand();
       case "unpin" -> new UnpinCommand();
       case "status" -> new StatusCommand();
+      case "review" -> new ReviewCommand();
       case "quarantine" -> new QuarantineCommand();
       case "violations" -> new ViolationsCommand();
       case "digest" -> new DigestCommand();
@@ -62,6 +70,7 @@ public final class CommandCatalog {
       case "export" -> new ExportCommand();
       case "conflicts" -> new ConflictsCommand();
       case "revoke" -> new RevokeCommand();
+      case "confirm-clock" -> new ConfirmClockCommand();
       case "backup" -> new BackupCommand();
       case "restore" -> new RestoreCommand();
       case "snapshot" -> new SnapshotCommand();
@@ -69,6 +78,7 @@ public final class CommandCatalog {
       case "recover" -> new RecoverCommand();
       case "repair" -> new RepairCommand();
       case "skip" -> new SkipCommand();
+      case "raise-level" -> new RaiseLevelCommand();
       case "completion" -> new CompletionCommand();
       default -> throw new IllegalArgumentException("unknown command name=" + name);
     };

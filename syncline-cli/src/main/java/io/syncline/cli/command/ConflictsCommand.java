@@ -4,9 +4,11 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.ReportSource;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.SiteNames;
+import io.syncline.cli.report.StatusReport;
 import io.syncline.cli.report.WriteReports;
 import io.syncline.core.row.Timestamp;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.Acknowledgements;
 import io.syncline.storage.conflict.Conflict;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.sync.site.Site;
@@ -34,6 +36,17 @@ final class ConflictsCommand extends ReplicaCommand {
   @Nullable String authorName;
 
   @Mixin LimitOption limitOption;
+  @Mixin AcknowledgeOptions acknowledgeOptions;
+
+  @Override
+  void validateArguments() {
+    checkUsage(
+        authorName == null || !acknowledgeOptions.isRequested(),
+        "each site acknowledges its own conflicts; omit --site");
+    acknowledgeOptions
+        .findUsageError(getContext().clock())
+        .ifPresent(error -> checkUsage(false, error));
+  }
 
   @Override
   int runOnReplica(Site site, Replica replica) {
@@ -44,36 +57,56 @@ final class ConflictsCommand extends ReplicaCommand {
     } else {
       checkDepot(site);
       List<Report> writes = new WriteReports(site, replica).listLostWrites(name);
-      printConflicts(name, writes.size(), writes::forEach);
+      reportOption.printReport(
+          getContext(), createReport(new Report(), name, writes.size(), writes::forEach));
     }
     return ExitCode.DONE;
   }
 
   private void printStoredConflicts(Site site, Replica replica) {
+    Report changes =
+        acknowledgeOptions.markEntries(Acknowledgements.EntryList.CONFLICTS, site, replica);
     Conflicts conflicts = new Conflicts(replica.getDatabase());
     SiteNames names = new SiteNames(site);
     long conflictCount = conflicts.countConflicts();
-    printConflicts(
-        site.getIdentity().name(),
-        conflictCount,
+    Report report =
+        createReport(
+            changes,
+            site.getIdentity().name(),
+            conflictCount,
+            consumer ->
+                conflicts.forEachConflict(
+                    replica.getSchema().getCatalog(),
+                    replica.getSiteId(),
+                    limitOption.getLimit(),
+                    conflict ->
+                        consumer.accept(
+                            describeConflict(conflict, names)
+                                .addField(
+                                    "winner_value",
+                                    conflicts.readWinnerValue(
+                                        replica.getSchema().getCatalog(), conflict)))));
+    ReportSource hints =
         consumer ->
-            conflicts.forEachConflict(
+            conflicts.forEachHint(
                 replica.getSchema().getCatalog(),
                 replica.getSiteId(),
                 limitOption.getLimit(),
-                conflict -> consumer.accept(describeConflict(conflict, names))));
-    if (conflictCount > limitOption.getLimit()) {
+                hint -> consumer.accept(describeConflict(hint, names)));
+    reportOption.printReport(
+        getContext(),
+        StatusReport.addUnexaminedPeriod(report.addField("hints", hints), site, replica));
+    if (Math.max(conflictCount, conflicts.countHints()) > limitOption.getLimit()) {
       printWarning("only the latest " + limitOption.getLimit() + " are listed; raise --limit");
     }
   }
 
-  private void printConflicts(String siteName, long conflictCount, ReportSource conflicts) {
-    reportOption.printReport(
-        getContext(),
-        new Report()
-            .addField("site", siteName)
-            .addField("conflict_count", conflictCount)
-            .addField("conflicts", conflicts));
+  private static Report createReport(
+      Report changes, String siteName, long conflictCount, ReportSource conflicts) {
+    return changes
+        .addField("site", siteName)
+        .addField("conflict_count", conflictCount)
+        .addField("conflicts", conflicts);
   }
 
   private static Report describeConflict(Conflict conflict, SiteNames names) {

@@ -2,13 +2,16 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.input.EnrollmentCsv;
 import io.syncline.cli.input.EnrollmentRow;
+import io.syncline.cli.input.PartitionList;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ExitCode;
+import io.syncline.cli.report.StatusReport;
 import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
@@ -42,7 +45,7 @@ final class EnrollCommand extends SiteCommand {
       names = "--csv",
       paramLabel = "FILE",
       description =
-          "Enroll every row of a file with the columns name and, optionally, role, depot.")
+          "Enroll every row of a file with the columns name and, optionally, role, depot, partitions.")
   @Nullable Path csvFile;
 
   @Option(names = "--role", paramLabel = "device|depot", description = "Default: device.")
@@ -54,6 +57,13 @@ final class EnrollCommand extends SiteCommand {
       paramLabel = "HOST:PORT",
       description = "The running depots that the site joins from and tries first.")
   List<Address> depots = new ArrayList<>();
+
+  @Option(
+      names = "--partitions",
+      arity = "1..*",
+      paramLabel = "PARTITION",
+      description = "The partitions that a device holds. Default: all.")
+  List<String> partitionNames = new ArrayList<>();
 
   @Option(
       names = "--output",
@@ -72,10 +82,15 @@ final class EnrollCommand extends SiteCommand {
 
   @Override
   int runOnSite(Site site) throws IOException {
+    PartitionList partitions =
+        new PartitionList(site.getControlStore().getView().getPartitionRecords().getNames());
+    Subscription subscription = partitions.parseSubscription(partitionNames);
     List<EnrollmentRow> rows =
         csvFile == null
-            ? List.of(new EnrollmentRow(Objects.requireNonNull(name), role, depots))
-            : new EnrollmentCsv(role, depots).readRows(csvFile);
+            ? List.of(new EnrollmentRow(Objects.requireNonNull(name), role, depots, subscription))
+            : new EnrollmentCsv(role, depots)
+                .setPartitions(partitions, subscription)
+                .readRows(csvFile);
     prepareOutput(site, rows);
     rows = enrollSites(site, rows);
     List<Report> reports = rows.stream().map(this::describeEnrollment).toList();
@@ -117,7 +132,9 @@ final class EnrollCommand extends SiteCommand {
   private List<EnrollmentRow> enrollSites(Site site, List<EnrollmentRow> rows) throws IOException {
     List<Integer> enrolledIndexes = new ArrayList<>();
     List<EnrollmentRequest> requests =
-        rows.stream().map(row -> new EnrollmentRequest(row.name(), row.role())).toList();
+        rows.stream()
+            .map(row -> new EnrollmentRequest(row.name(), row.role(), row.subscription()))
+            .toList();
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
       Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
       // Each write waits for an fsync.
@@ -142,11 +159,7 @@ final class EnrollCommand extends SiteCommand {
       checkOutputIsAbsent(row);
     }
     new CredentialsFile(
-            file.credentials(),
-            file.enrollmentRecord(),
-            file.revocationRecords(),
-            row.depots(),
-            null)
+            file.credentials(), file.enrollmentRecord(), file.initialRecords(), row.depots(), null)
         .write(getOutputFile(row));
   }
 
@@ -155,6 +168,7 @@ final class EnrollCommand extends SiteCommand {
         .addField("name", row.name())
         .addField("role", row.role())
         .addField("depots", row.depots())
+        .addField("partitions", StatusReport.listPartitionNames(row.subscription()))
         .addField("credentials", getOutputFile(row))
         .addField("join_command", formatJoinCommand(row));
   }

@@ -7,7 +7,8 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.storage.EditExporter;
 import io.syncline.storage.Replica;
-import io.syncline.storage.salvage.DeferredEdits;
+import io.syncline.storage.migration.OldApplication;
+import io.syncline.storage.salvage.DeferredEditMarker;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,9 +44,17 @@ final class ExportCommand extends BaseCommand {
           "Add the edits that too few depots hold: fewer than three, or than all of a smaller fleet.")
   boolean includesUnreplicated;
 
+  @Option(
+      names = "--missing-from",
+      paramLabel = "OTHER",
+      description =
+          "Write the site's edits, sent or not, that the site in the directory OTHER lacks.")
+  @Nullable Path otherDirectory;
+
   @Mixin ReportOption reportOption;
 
   private long editCount;
+  private long omittedWriteCount;
 
   @Override
   public Integer call() {
@@ -54,6 +64,7 @@ final class ExportCommand extends BaseCommand {
     }
     DurableFiles.checkReplaceable(file, EditExporter.FIRST_LINE);
     try (Replica replica = Site.openReplicaOnly(directory, databaseFile, getContext().clock())) {
+      new OldApplication(replica.getDatabase()).restoreColumns(replica.getSchema().getCatalog());
       DurableFiles.deleteAbandonedFiles(file);
       DurableFiles.writePrivateFile(file, stream -> writeScript(replica, stream));
     }
@@ -61,6 +72,12 @@ final class ExportCommand extends BaseCommand {
         getContext(),
         new Report().addField("file", file).addField("edit_count", editCount),
         "Wrote " + TextFormat.formatCount(editCount, "edit") + " to " + file + ".");
+    if (omittedWriteCount > 0) {
+      printWarning(
+          Text.format(
+              "the script omits %s that would replace later ones in %s; review its comments 'Not repeated'",
+              TextFormat.formatCount(omittedWriteCount, "write"), otherDirectory));
+    }
     return ExitCode.DONE;
   }
 
@@ -73,7 +90,7 @@ final class ExportCommand extends BaseCommand {
         if (restored.getSiteId() == replaced.getSiteId()) {
           Path realDirectory = directory.toRealPath();
           boolean isRejected =
-              DeferredEdits.listMarked(siteDirectory).stream()
+              DeferredEditMarker.listMarked(siteDirectory).stream()
                   .anyMatch(
                       edits ->
                           edits.directory().equals(realDirectory) && edits.rejectedHash() != 0);
@@ -85,15 +102,29 @@ final class ExportCommand extends BaseCommand {
     throw new SynclineException(
         Text.format(
             "%s has deferred edits, and its parent directory is not their site; move it back, or delete %s and export with --unreplicated",
-            directory, directory.resolve(DeferredEdits.MARKER_NAME)));
+            directory, directory.resolve(DeferredEditMarker.MARKER_NAME)));
   }
 
   private void writeScript(Replica replica, OutputStream stream) throws IOException {
     PrintWriter output = new PrintWriter(stream, false, StandardCharsets.UTF_8);
-    editCount =
-        Files.exists(directory.resolve(DeferredEdits.MARKER_NAME))
-            ? exportDeferredEdits(replica, output)
-            : EditExporter.exportEdits(replica, includesUnreplicated, output);
+    if (otherDirectory != null) {
+      try (Site other = Site.open(otherDirectory, getContext().clock());
+          Replica otherReplica = other.openReplica()) {
+        if (!otherReplica.getSubscription().covers(replica.getSubscription())) {
+          throw new SynclineException(
+              Text.format(
+                  "%s holds only the partitions %s; pass a depot to --missing-from",
+                  otherDirectory, otherReplica.getSubscription()));
+        }
+        editCount =
+            EditExporter.exportMissingEdits(
+                replica, otherReplica, output, () -> omittedWriteCount++);
+      }
+    } else if (Files.exists(directory.resolve(DeferredEditMarker.MARKER_NAME))) {
+      editCount = exportDeferredEdits(replica, output);
+    } else {
+      editCount = EditExporter.exportEdits(replica, includesUnreplicated, output);
+    }
     if (output.checkError()) {
       throw new IOException("a write failed; check the free disk space");
     }

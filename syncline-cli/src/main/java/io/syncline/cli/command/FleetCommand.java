@@ -6,6 +6,7 @@ import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.Violations;
+import io.syncline.sync.depot.FleetStatus;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -60,13 +61,20 @@ final class FleetCommand extends SiteCommand {
     List<Report> sites =
         FleetMember.readMembers(site).stream()
             .filter(member -> isListed(member, site))
-            .map(member -> reportOption.isJson ? member.createReport() : member.createSummary())
+            .map(
+                member ->
+                    reportOption.isJson
+                        ? member.createReport()
+                        : member.createSummary(site.getControlStore().getView().isPartitioned()))
             .toList();
     reportOption.printReport(
         getContext(),
         new Report()
             .addField("not_synced_since", cutoff)
             .addField("site_count", sites.size())
+            .addField(
+                "feature_level", site.getControlStore().getView().getFeatureLevel().getNumber())
+            .addField("outdated_sites", FleetStatus.listOutdatedSiteNames(site))
             .addField("violation_count", countsViolations ? countViolations(site) : null)
             .addField("sites", sites));
     return ExitCode.DONE;

@@ -5,8 +5,10 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.StatusReport;
-import io.syncline.core.schema.Obstacle;
-import io.syncline.storage.schema.publish.Adoption;
+import io.syncline.core.schema.Table;
+import io.syncline.core.schema.ValidationError;
+import io.syncline.planner.publish.Adoption;
+import io.syncline.storage.Replica;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import picocli.CommandLine.Parameters;
       "%nExamples:",
       "  syncline init hq",
       "  syncline init hq --from app.db --check",
+      "  syncline init hq --from app.db --partition-column region",
       "  syncline init hq --from app.db --schema-version 41"
     })
 final class InitCommand extends BaseCommand {
@@ -47,6 +50,13 @@ final class InitCommand extends BaseCommand {
       description = "The file's version, to continue existing migration numbers. Default: 1.")
   int baselineVersion = 1;
 
+  @Option(
+      names = "--partition-column",
+      paramLabel = "NAME",
+      description =
+          "Divide the rows of every table that has this column, so that a device can hold only some of its values. It cannot be added later.")
+  @Nullable String partitionColumn;
+
   @Mixin UnreplicatedOption unreplicatedOption;
   @Mixin ReportOption reportOption;
 
@@ -56,11 +66,15 @@ final class InitCommand extends BaseCommand {
         adoptedFile != null
             || (!isChecking && baselineVersion == 1 && unreplicatedOption.tableNames.isEmpty()),
         "--unreplicated, --check and --schema-version need --from FILE.db");
+    checkUsage(
+        partitionColumn == null || !partitionColumn.isBlank(),
+        "--partition-column must not be empty");
     checkUsage(baselineVersion >= 1, "--schema-version must be at least 1");
     Adoption.Request request =
         adoptedFile == null
             ? null
-            : new Adoption.Request(adoptedFile, baselineVersion, unreplicatedOption.tableNames);
+            : new Adoption.Request(
+                adoptedFile, baselineVersion, unreplicatedOption.tableNames, partitionColumn);
     if (request != null && isChecking) {
       return listObstacles(request);
     }
@@ -69,16 +83,40 @@ final class InitCommand extends BaseCommand {
             directory,
             LocalCluster.HEADQUARTERS,
             request,
+            partitionColumn,
             getContext().clock(),
             new SecureRandom())) {
+      if (partitionColumn != null && !reportOption.isJson) {
+        printPartitionPlan(site);
+      }
       reportOption.printCreatedSite(getContext(), site);
     }
     return ExitCode.DONE;
   }
 
+  private void printPartitionPlan(Site site) {
+    try (Replica replica = site.openReplica()) {
+      for (Table table : replica.getSchema().getCatalog().getLiveTables()) {
+        printLine(
+            TextFormat.escapeControlCharacters(
+                "Table "
+                    + table.getName()
+                    + (table.getPartitionColumn() == null
+                        ? " is shared: every site holds all its rows."
+                        : " is partitioned.")));
+      }
+    }
+    printLine(
+        "The fleet has "
+            + TextFormat.formatCount(
+                site.getControlStore().getView().getPartitionRecords().getNames().size(),
+                "partition")
+            + "; 'syncline partition add' adds further ones.");
+  }
+
   private int listObstacles(Adoption.Request request) {
     Adoption.CheckResult diagnostics = Adoption.checkDatabase(request);
-    List<Obstacle> obstacles = diagnostics.obstacles();
+    List<ValidationError> obstacles = diagnostics.obstacles();
     StringBuilder text = new StringBuilder(request.sourceFile().toString());
     if (obstacles.isEmpty()) {
       text.append(
@@ -88,12 +126,14 @@ final class InitCommand extends BaseCommand {
     }
     obstacles.forEach(obstacle -> text.append("\n- " + obstacle));
     diagnostics.warnings().forEach(warning -> text.append("\nNote: " + warning));
+    diagnostics.partitionPlan().forEach(line -> text.append("\n" + line));
     reportOption.printOutcome(
         getContext(),
         new Report()
             .addField("obstacle_count", obstacles.size())
             .addField("obstacles", obstacles.stream().map(StatusReport::describeObstacle).toList())
-            .addField("notes", diagnostics.warnings()),
+            .addField("notes", diagnostics.warnings())
+            .addField("partition_plan", diagnostics.partitionPlan()),
         text.toString());
     return obstacles.isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
   }

@@ -2,9 +2,9 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.process.ExitCode;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
@@ -48,19 +48,20 @@ final class JoinCommand extends BaseCommand {
   public Integer call() {
     checkUsage(pinnedVersion == null || pinnedVersion >= 0, "--pin must not be negative");
     CredentialsFile credentials = CredentialsFile.read(credentialsFile);
-    try (Site site = joinFleet(credentials)) {
+    try (Site site = bootstrapSite(credentials)) {
       reportOption.printCreatedSite(getContext(), site);
     }
     return ExitCode.DONE;
   }
 
-  private Site joinFleet(CredentialsFile credentials) {
+  private Site bootstrapSite(CredentialsFile credentials) {
     try (NodeRuntime runtime = new NodeRuntime(getContext());
         ProgressBar bar = new ProgressBar(getContext())) {
-      JoinOptions options =
-          new JoinOptions(pinnedVersion, snapshotFile, bar::updateSnapshotProgress);
+      BootstrapOptions options =
+          new BootstrapOptions(pinnedVersion, snapshotFile, bar::updateSnapshotProgress);
       return Futures.awaitResult(
-          SiteJoiner.joinFleet(runtime.getEnvironment(), directory, credentials, options));
+          SiteBootstrapper.bootstrapSite(
+              runtime.getEnvironment(), directory, credentials, options));
     }
   }
 }

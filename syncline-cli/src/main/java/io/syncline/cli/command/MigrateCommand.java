@@ -5,12 +5,14 @@ import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ProcessContext;
+import io.syncline.cli.report.FleetMember;
+import io.syncline.cli.report.MigrationImpact;
 import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
+import io.syncline.planner.plan.MigrationPlan;
+import io.syncline.planner.publish.MigrationDryRun;
+import io.syncline.planner.publish.MigrationWorkflow;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.plan.MigrationPlan;
-import io.syncline.storage.schema.publish.MigrationDryRun;
-import io.syncline.storage.schema.publish.MigrationWorkflow;
 import io.syncline.sync.depot.ConfirmedClockRecords;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
@@ -22,9 +24,11 @@ import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,11 +71,13 @@ final class MigrateCommand extends SiteCommand {
       List<MigrationPlan> plans =
           workflow.planDirectory(migrationDirectory, unreplicatedOption.tableNames);
       List<Report> reports = List.of();
+      Report fleetReport = null;
       List<Migration> migrations = List.of();
       if (!plans.isEmpty()) {
         try (ScratchDirectory scratch = ScratchDirectory.createForExport(site);
             MigrationDryRun dryRun = workflow.runOnCopy(plans, scratch.path())) {
           reports = dryRun.getResults().stream().map(this::showPlan).toList();
+          fleetReport = showImpact(site, replica, plans);
           if (!isDryRun) {
             if (!isAssumedCurrent) {
               Futures.awaitResult(headquarters.checkChainIsCurrent());
@@ -93,6 +99,7 @@ final class MigrateCommand extends SiteCommand {
       }
       printOutcome(
           reports,
+          fleetReport,
           migrations.stream()
               .flatMap(migration -> workflow.findArchive(migration).stream())
               .toList(),
@@ -119,14 +126,37 @@ final class MigrateCommand extends SiteCommand {
     }
   }
 
-  /** Prints the plan for a person, to standard error if standard output is reserved for JSON. */
-  private Report showPlan(MigrationDryRun.Result result) {
-    MigrationPlan plan = result.plan();
+  /** Prints lines for a person, to standard error if standard output is reserved for JSON. */
+  private void showLines(List<String> lines) {
     ProcessContext context = getContext();
     PrintWriter output = reportOption.isJson ? context.standardError() : context.standardOutput();
-    List<String> lines = result.describePlan();
     lines.forEach(output::println);
     output.flush();
+  }
+
+  /**
+   * Returns null if the log, which has the sites' reports, is unreadable. That stops no migration.
+   */
+  private @Nullable Report showImpact(Site site, Replica replica, List<MigrationPlan> plans) {
+    try {
+      MigrationImpact impact =
+          new MigrationImpact(
+              FleetMember.readMembers(site),
+              replica.getSchema().getMigrations(),
+              plans,
+              Instant.ofEpochMilli(getContext().clock().getEpochMillis()));
+      showLines(impact.describeImpact());
+      return impact.createReport();
+    } catch (SynclineException e) {
+      printWarning("cannot read the state of the fleet: " + e.getMessage());
+      return null;
+    }
+  }
+
+  private Report showPlan(MigrationDryRun.Result result) {
+    MigrationPlan plan = result.plan();
+    List<String> lines = result.describePlan();
+    showLines(lines);
     return new Report()
         .addField("version", plan.migration().getVersion())
         .addField("name", plan.migration().getName())
@@ -156,7 +186,8 @@ final class MigrateCommand extends SiteCommand {
     }
   }
 
-  private void printOutcome(List<Report> migrations, List<Path> archives, int schemaVersion) {
+  private void printOutcome(
+      List<Report> migrations, @Nullable Report fleet, List<Path> archives, int schemaVersion) {
     String count = TextFormat.formatCount(migrations.size(), "migration");
     StringBuilder summary = new StringBuilder();
     archives.forEach(archive -> summary.append("Archived dropped data in " + archive + ".\n"));
@@ -172,6 +203,7 @@ final class MigrateCommand extends SiteCommand {
             .addField("schema_version", schemaVersion)
             .addField("published_count", isDryRun ? 0 : migrations.size())
             .addField("migrations", migrations)
+            .addField("fleet", fleet)
             .addField("archives", archives),
         summary + " The fleet's schema version is " + schemaVersion + ".");
   }

@@ -13,7 +13,11 @@ import picocli.CommandLine.Parameters;
     description = "Cap the site's schema version at the one its application was built for.",
     footer = {"%nExample:", "  syncline pin laptop 12"})
 final class PinCommand extends ReplicaCommand {
-  @Parameters(index = "1", paramLabel = "VERSION", description = "The newest version to apply.")
+  @Parameters(
+      index = "1",
+      paramLabel = "VERSION",
+      description =
+          "The newest version to apply, besides those that declare syncline_compatible_from.")
   int version;
 
   @Override
@@ -23,8 +27,8 @@ final class PinCommand extends ReplicaCommand {
 
   @Override
   int runOnReplica(Site site, Replica replica) {
-    replica.getSchema().setPin(version);
-    PinFile.storePin(replica);
+    replica.getSchema().pinApplication(version);
+    PinFile.confirmPin(replica);
     int schemaVersion = replica.getSchema().getVersion();
     reportOption.printOutcome(
         getContext(),

@@ -5,14 +5,18 @@ import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.QuarantineReports;
 import io.syncline.cli.report.SiteNames;
 import io.syncline.core.SynclineException;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.Acknowledgements;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.UnverifiedBatches;
-import io.syncline.storage.collection.Collector;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.integrity.HistoryFetcher;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Site;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,6 +30,7 @@ import picocli.CommandLine.Option;
       "  syncline quarantine laptop",
       "  syncline quarantine laptop --page 2 --limit 500 --json",
       "  syncline quarantine laptop --replay",
+      "  syncline quarantine hq --acknowledge --author laptop-17",
       "  syncline quarantine hq --purge"
     })
 final class QuarantineCommand extends ReplicaCommand {
@@ -33,6 +38,7 @@ final class QuarantineCommand extends ReplicaCommand {
   int pageNumber = 1;
 
   @Mixin LimitOption limitOption;
+  @Mixin AcknowledgeOptions acknowledgeOptions;
 
   @Option(names = "--replay", description = "Migrate and apply what can apply, without a network.")
   boolean isReplaying;
@@ -48,17 +54,21 @@ final class QuarantineCommand extends ReplicaCommand {
       arity = "0..1",
       paramLabel = "AUTHOR",
       description =
-          "At headquarters: make every site apply the edits listed as revoked_depot, all or those of one site. Without AUTHOR, also those listed as history, whose row clocks are lost; these can overwrite newer values.")
+          "At headquarters: make every site apply the edits listed as revoked_depot, all or those of one site.")
   @Nullable String releasedAuthor;
 
   @Override
   void validateArguments() {
     checkUsage(pageNumber >= 1, "--page must be at least 1");
+    acknowledgeOptions
+        .findUsageError(getContext().clock())
+        .ifPresent(error -> checkUsage(false, error));
   }
 
   @Override
   int runOnReplica(Site site, Replica replica) {
-    Report report = new Report();
+    Report report =
+        acknowledgeOptions.markEntries(Acknowledgements.EntryList.DROPPED_VALUES, site, replica);
     if (isPurging) {
       long purgedCount = replica.getQuarantine().purgeDroppedValues(Long.MAX_VALUE);
       report.addField("purged_value_count", purgedCount);
@@ -97,21 +107,26 @@ final class QuarantineCommand extends ReplicaCommand {
           site.getIdentity() + " cannot release edits; run this command at headquarters");
     }
     SiteNames names = new SiteNames(site);
-    long historyEditCount =
-        author.isEmpty()
-            ? new Collector(
-                    replica.getDatabase(),
-                    replica.getSchema(),
-                    replica.getOutbox(),
-                    site.getClock())
-                .releaseLateBatches()
-            : 0;
-    return historyEditCount
-        + new UnverifiedBatches(replica.getDatabase())
+    long editCount =
+        new UnverifiedBatches(replica.getDatabase())
             .releaseBatches(
                 siteId -> author.isEmpty() || author.equals(names.getName(siteId)),
                 new UnverifiedBatches.Sender(
                     replica.getSiteId(), replica.getSchema(), site.getClock()));
+    List<String> lateAuthors =
+        new QuarantinedBatchStore(replica.getDatabase())
+            .listBatchesAwaitingHistory(replica.getSchema().getVersion()).stream()
+                .map(batch -> names.getName(batch.header().siteId()))
+                .filter(name -> author.isEmpty() || author.equals(name))
+                .distinct()
+                .toList();
+    if (editCount == 0 && !lateAuthors.isEmpty()) {
+      throw new SynclineException(
+          Text.format(
+              "cannot release the edits of %s that are listed as history: without their rows' timestamps they could overwrite newer values. If no depot has those, %s",
+              String.join(", ", lateAuthors), HistoryFetcher.LOST_HISTORY_REMEDY));
+    }
+    return editCount;
   }
 
   private void replayOffline(Site site) {

@@ -11,8 +11,11 @@ import io.syncline.sync.wire.ClockProbe;
 import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ClockStepDetector;
 import java.nio.file.Path;
+import java.time.OffsetDateTime;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -29,6 +32,13 @@ final class RecoverCommand extends SiteCommand {
   @Parameters(index = "1", paramLabel = "FILE", description = "A file that 'snapshot' wrote.")
   Path file;
 
+  @Option(
+      names = "--written-at",
+      paramLabel = "TIME",
+      description =
+          "When FILE was written, by another clock than its device's, in ISO 8601 with its UTC offset. Needed for unsent edits of a device that has rebooted or slept since its last sync.")
+  @Nullable OffsetDateTime writeTime;
+
   @Mixin ReportOption reportOption;
 
   @Override
@@ -36,6 +46,7 @@ final class RecoverCommand extends SiteCommand {
     SnapshotFile.importSnapshot(
         site,
         file,
+        writeTime == null ? null : writeTime.toInstant(),
         batchFiles -> RecoveredBatches.appendBatches(site, batchFiles),
         outbox -> recordClockRefusal(site, outbox));
     reportOption.printOutcome(

@@ -12,6 +12,7 @@ abstract class ReplicaCommand extends SiteCommand {
   final int runOnSite(Site site) {
     try (Replica replica = site.openReplica()) {
       replica.getOutbox().tryRecordClockSample();
+      replica.getOutbox().tryBackUpRecords();
       return runOnReplica(site, replica);
     }
   }

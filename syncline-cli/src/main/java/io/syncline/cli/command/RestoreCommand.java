@@ -2,6 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.process.ExitCode;
 import io.syncline.core.util.Text;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
@@ -31,6 +32,12 @@ final class RestoreCommand extends BaseCommand {
         Backup.restoreBackup(directory, file, getContext().clock());
     try (Site site = Site.open(directory, getContext().clock())) {
       reportOption.printCreatedSite(getContext(), site);
+      if (replacedFiles.isEmpty() && site.getIdentity().role() == Role.HEADQUARTERS) {
+        printWarning(
+            Text.format(
+                "edits that headquarters made after this backup return only from sites that sync with it. If its previous directory OLD exists, keep it, and after those syncs carry over the others with 'syncline export OLD FILE --missing-from %s'",
+                directory));
+      }
     }
     replacedFiles.ifPresent(replaced -> printWarning(describeReplacedFiles(replaced)));
     return ExitCode.DONE;

@@ -2,7 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;

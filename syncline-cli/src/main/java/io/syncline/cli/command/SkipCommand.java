@@ -12,6 +12,9 @@ import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,6 +50,7 @@ final class SkipCommand extends SiteCommand {
     List<Integer> namedIds = new SiteNames(site).listSiteIds(authorName);
     Hash hash = Hash.fromBytes(HexFormat.of().parseHex(batchHash));
     List<Integer> awaitedIds;
+    Map<Integer, Set<Hash>> hashesByAuthorId = new TreeMap<>();
     try (Replica replica = site.openReplica()) {
       var missingBatches = replica.getQuarantine().listMissingPredecessors();
       awaitedIds =
@@ -55,15 +59,18 @@ final class SkipCommand extends SiteCommand {
                   siteId ->
                       missingBatches.contains(new Quarantine.MissingPredecessor(siteId, hash)))
               .toList();
+      // If only other sites hold the successors, any site that has had the name can be the author.
+      for (int authorId : awaitedIds.isEmpty() ? namedIds : awaitedIds) {
+        hashesByAuthorId.put(authorId, replica.getQuarantine().listHashesToSkip(authorId, hash));
+      }
     }
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
       Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
-      // If only other sites hold the successors, any site that has had the name can be the author.
-      for (int authorId : awaitedIds.isEmpty() ? namedIds : awaitedIds) {
-        Futures.awaitResult(headquarters.skipPredecessor(authorId, hash));
-      }
+      hashesByAuthorId.forEach(
+          (authorId, hashes) ->
+              hashes.forEach(
+                  skipped -> Futures.awaitResult(headquarters.skipPredecessor(authorId, skipped))));
     }
-
     if (awaitedIds.isEmpty()) {
       printWarning(
           "no batch that headquarters holds was waiting for this one; compare HASH with 'syncline quarantine' on the site that holds its successors");

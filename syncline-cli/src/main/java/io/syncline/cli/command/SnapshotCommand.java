@@ -4,7 +4,7 @@ import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.storage.Replica;
-import io.syncline.sync.join.SnapshotFetcher;
+import io.syncline.sync.bootstrap.SnapshotFetcher;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.site.SnapshotFile;

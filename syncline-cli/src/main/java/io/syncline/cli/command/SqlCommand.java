@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -52,7 +53,14 @@ final class SqlCommand extends SiteCommand {
   int runOnSite(Site site) throws IOException, SQLException {
     RowFormat format = isJson ? RowFormat.JSON : isCsv ? RowFormat.CSV : RowFormat.TABLE;
     SqlExecutor.ConnectionFactory factory =
-        () -> SynclineDriver.openConnection(directory, site.getClock());
+        () -> {
+          Connection opened = SynclineDriver.openConnection(directory, site.getClock());
+          try (Statement statement = opened.createStatement()) {
+            // No application code can release this process's locks, so a large write may spill.
+            statement.execute("PRAGMA main.cache_spill = -65536");
+          }
+          return opened;
+        };
     try (Connection connection = factory.openConnection()) {
       SqlExecutor executor =
           new SqlExecutor(connection, factory, getContext().standardOutput(), format);

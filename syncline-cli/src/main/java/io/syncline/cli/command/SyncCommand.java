@@ -4,25 +4,40 @@ import static io.syncline.cli.output.TextFormat.formatBytes;
 import static io.syncline.cli.output.TextFormat.formatCount;
 import static io.syncline.cli.output.TextFormat.formatDuration;
 
+import io.syncline.cli.command.RoundRequestFiles.LineKind;
+import io.syncline.cli.output.JsonFormat;
 import io.syncline.cli.output.Logging;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ShutdownSignal;
 import io.syncline.cli.report.MergeWriterReport;
+import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
+import io.syncline.planner.correction.Corrector;
+import io.syncline.storage.Replica;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.client.SyncListener;
+import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.OwnRowMonitor;
+import io.syncline.sync.site.ScratchDirectory;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.warmup.JitWarmUp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -51,12 +66,44 @@ final class SyncCommand extends SiteCommand {
 
   private final MergeWriterReport writerReport = new MergeWriterReport();
 
+  /** Set once a watcher has sent its result. It can still exit before its comparison ends. */
+  private boolean isResultPrinted;
+
   @Override
   int runOnSite(Site site) throws InterruptedException {
     if (depots.isEmpty() && site.getDepotAddresses().isEmpty()) {
       depots.addAll(site.getControlStore().getServerAddresses());
     }
-    return isWatching ? watchUntilStopped(site) : syncOnce(site);
+    return isWatching
+        ? watchUntilStopped(site)
+        : delegateRound(site).orElseGet(() -> syncOnce(site));
+  }
+
+  /** A running watcher has already compiled the merge, and opened the site's files. */
+  private OptionalInt delegateRound(Site site) throws InterruptedException {
+    LineKind resultKind = reportOption.isJson ? LineKind.JSON_RESULT : LineKind.TEXT_RESULT;
+    try (SyncProgressBar progress = new SyncProgressBar(getContext())) {
+      return RoundRequestClient.requestRound(
+          site,
+          depots,
+          (kind, text) -> {
+            if (kind == LineKind.PROGRESS && !isResultPrinted) {
+              String[] fields = text.split(" ", -1);
+              progress.onProgress(
+                  new SyncProgress(
+                      SyncProgress.Phase.valueOf(fields[0]),
+                      Long.parseLong(fields[1]),
+                      Long.parseLong(fields[2])));
+            } else if (kind == LineKind.WARNING) {
+              printWarning(text);
+            } else if (kind == resultKind) {
+              progress.close();
+              getContext().standardOutput().println(text);
+              getContext().standardOutput().flush();
+              isResultPrinted = true;
+            }
+          });
+    }
   }
 
   /** Prints the result before closing the device, which waits for the checkpoint of the merge. */
@@ -67,9 +114,14 @@ final class SyncCommand extends SiteCommand {
       SyncResult result;
       try (progress) {
         result = Futures.awaitResult(device.syncOnce(depots));
+        if (result.pullProblem() == null && correctLateEdits(site)) {
+          Futures.awaitResult(device.syncOnce(depots));
+        }
       }
-      printResult(result);
-      if (!reportComparison(Futures.awaitResult(device.awaitComparison()))) {
+      if (!isResultPrinted) {
+        printResult(result);
+      }
+      if (!reportComparison(site, device, result, this::printWarning)) {
         return ExitCode.FAILED;
       }
       return result.pullProblem() != null
@@ -78,11 +130,39 @@ final class SyncCommand extends SiteCommand {
     }
   }
 
-  /** Returns false if rows differ from the depot's. */
-  private boolean reportComparison(ComparisonResult comparison) {
-    comparison.warnings().forEach(this::printWarning);
+  /** Returns whether {@code site} is a headquarters that may now have corrections to send. */
+  private static boolean correctLateEdits(Site site) {
+    if (site.getIdentity().role() != Role.HEADQUARTERS) {
+      return false;
+    }
+    try (Replica replica = site.openReplica();
+        ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
+      Corrector corrector = new Corrector(replica);
+      boolean isDue = corrector.isDue();
+      while (corrector.correctLateEdits(scratch.path(), () -> {})) {
+        // Each call runs a bounded step of the search.
+      }
+      return isDue;
+    }
+  }
+
+  /** Awaits the comparison that follows a round. Returns false if rows differ from the depot's. */
+  private static boolean reportComparison(
+      Site site, DeviceNode device, SyncResult result, Consumer<String> warningPrinter) {
+    ComparisonResult comparison = Futures.awaitResult(device.awaitComparison());
+    boolean canChangeViolations =
+        result.pulledEditCount() > 0
+            || result.isSnapshotLoaded()
+            || result.schemaVersion() != result.initialSchemaVersion()
+            || !comparison.warnings().isEmpty();
+    try (OwnRowMonitor ownRows = new OwnRowMonitor(site)) {
+      (canChangeViolations
+              ? ownRows.checkRows().orElse(comparison.warnings())
+              : comparison.warnings())
+          .forEach(warningPrinter);
+    }
     if (comparison.isOverdue() && comparison.postponement() != null) {
-      printWarning(
+      warningPrinter.accept(
           "this site has not compared all its rows with a depot for a week, because "
               + comparison.postponement()
               + "; run 'syncline compare' later");
@@ -94,19 +174,25 @@ final class SyncCommand extends SiteCommand {
     Logging.addRotatingFiles(directory, "sync");
     WatchListener listener = new WatchListener(site);
     try (ShutdownSignal shutdown = new ShutdownSignal();
+        listener.ownRows;
         NodeRuntime runtime = new NodeRuntime(getContext());
-        DeviceNode device = runtime.createDevice(site, listener)) {
+        // The warm-up's garbage would otherwise cause a full collection during the first merge.
+        JitWarmUp warmUp = new JitWarmUp(site, listener, System::gc);
+        DeviceNode device = runtime.createDevice(site, warmUp);
+        RoundRequestServer requests =
+            new RoundRequestServer(site, new RequestedRounds(device, listener))) {
       device.watchDepots(depots);
+      if (!site.getIdentity().role().isDepot() && JitWarmUp.isWorthwhile(site)) {
+        requests.startServing();
+      }
       shutdown.awaitRequest(listener.revocation);
     }
     return ExitCode.DONE;
   }
 
-  private void printResult(SyncResult result) {
-    reportOption.printOutcome(
-        getContext(),
-        writerReport.addFieldsAndReset(createReport(result)),
-        summarizeResult(result));
+  private Report printResult(SyncResult result) {
+    Report report = writerReport.addFieldsAndReset(createReport(result));
+    reportOption.printOutcome(getContext(), report, summarizeResult(result));
     if (result.pullProblem() != null) {
       printWarning(result.pullProblem());
     }
@@ -115,6 +201,7 @@ final class SyncCommand extends SiteCommand {
           result.depotName()
               + " reaches no other depot; it has saved the edits and forwards them when it does");
     }
+    return report;
   }
 
   private static Report createReport(SyncResult result) {
@@ -158,26 +245,77 @@ final class SyncCommand extends SiteCommand {
                 + "; see 'syncline conflicts'.");
   }
 
+  /**
+   * Runs the rounds that other processes request. They repeat one that is incomplete, to report it.
+   */
+  private final class RequestedRounds implements RoundRequestServer.RoundRunner {
+    private final DeviceNode device;
+    private final WatchListener listener;
+
+    RequestedRounds(DeviceNode device, WatchListener listener) {
+      this.device = device;
+      this.listener = listener;
+    }
+
+    @Override
+    public int runRound(BiConsumer<LineKind, String> lineWriter) {
+      SyncResult result = Futures.awaitResult(device.syncOnce(depots));
+      if (result.pullProblem() != null || result.isIsolated()) {
+        throw new SynclineException("the round is incomplete: " + result);
+      }
+      lineWriter.accept(LineKind.TEXT_RESULT, summarizeResult(result));
+      lineWriter.accept(LineKind.JSON_RESULT, JsonFormat.formatJson(listener.lastReport));
+      return reportComparison(
+              listener.site,
+              device,
+              result,
+              warning -> lineWriter.accept(LineKind.WARNING, warning))
+          ? ExitCode.DONE
+          : ExitCode.FAILED;
+    }
+
+    @Override
+    public List<Address> getDepots() {
+      return depots;
+    }
+
+    @Override
+    public @Nullable SyncProgress takeProgress() {
+      return listener.lastProgress.getAndSet(null);
+    }
+  }
+
   /** Prints each round, and logs a failure unless it repeats the previous one. */
   private final class WatchListener implements SyncListener {
     private final Logger logger = LoggerFactory.getLogger(SyncCommand.class);
     private final CompletableFuture<RuntimeException> revocation = new CompletableFuture<>();
     private final Site site;
+    private final OwnRowMonitor ownRows;
+    private final AtomicReference<@Nullable SyncProgress> lastProgress = new AtomicReference<>();
+    private volatile Report lastReport = new Report();
     private String lastFailure = "";
 
     WatchListener(Site site) {
       this.site = site;
+      ownRows = new OwnRowMonitor(site);
+    }
+
+    @Override
+    public void onProgress(SyncProgress progress) {
+      lastProgress.set(progress);
     }
 
     @Override
     public void onMerge(MergeResult result, VersionVector appliedVector) {
       writerReport.addMerge(result);
+      ownRows.requestCheck();
     }
 
     @Override
     public void onRoundComplete(SyncResult result) {
       lastFailure = "";
-      printResult(result);
+      lastReport = printResult(result);
+      lastProgress.set(null);
     }
 
     @Override

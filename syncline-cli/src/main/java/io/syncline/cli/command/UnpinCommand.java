@@ -17,7 +17,7 @@ final class UnpinCommand extends ReplicaCommand {
   @Override
   int runOnReplica(Site site, Replica replica) {
     replica.getSchema().clearPin();
-    PinFile.storePin(replica);
+    PinFile.confirmPin(replica);
     reportOption.printOutcome(
         getContext(),
         new Report()

@@ -2,6 +2,7 @@ package io.syncline.cli.input;
 
 import io.syncline.cli.output.TextFormat;
 import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.util.Text;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,7 +26,8 @@ import org.apache.commons.csv.CSVRecord;
 
 /**
  * Reads the sites of a bulk enrollment. The header is the first row with a cell {@code name}; the
- * columns {@code role} and {@code depot} are optional, and other columns are ignored.
+ * columns {@code role}, {@code partitions} and {@code depot} are optional, and other columns are
+ * ignored.
  */
 public final class EnrollmentCsv {
   private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
@@ -33,11 +36,23 @@ public final class EnrollmentCsv {
 
   private final Role defaultRole;
   private final List<Address> defaultDepots;
+  private PartitionList partitions = new PartitionList(Set.of());
+  private Subscription defaultSubscription = Subscription.ALL;
 
   /** The defaults apply to a missing column and to an empty cell. */
   public EnrollmentCsv(Role defaultRole, List<Address> defaultDepots) {
     this.defaultRole = defaultRole;
     this.defaultDepots = defaultDepots;
+  }
+
+  /**
+   * {@code defaultSubscription} applies to the devices without a cell in the column {@code
+   * partitions}.
+   */
+  public EnrollmentCsv setPartitions(PartitionList partitions, Subscription defaultSubscription) {
+    this.partitions = partitions;
+    this.defaultSubscription = defaultSubscription;
+    return this;
   }
 
   /** Returns every site of {@code file}, or fails with the invalid rows. */
@@ -135,10 +150,32 @@ public final class EnrollmentCsv {
             .filter(address -> !address.isEmpty())
             .map(Address::parse)
             .toList();
+    Role parsedRole = role.isEmpty() ? defaultRole : EnrollmentRow.parseRole(role);
     return new EnrollmentRow(
         readCells(header, cells, "name"),
-        role.isEmpty() ? defaultRole : EnrollmentRow.parseRole(role),
-        depots.isEmpty() ? defaultDepots : depots);
+        parsedRole,
+        depots.isEmpty() ? defaultDepots : depots,
+        parseSubscription(header, cells, parsedRole));
+  }
+
+  /** An empty cell is not read as all partitions, so that an omission cannot disclose them. */
+  private Subscription parseSubscription(List<String> header, List<String> cells, Role role) {
+    List<Integer> indexes = findColumns(header, "partition");
+    List<String> texts =
+        indexes.stream()
+            .filter(index -> index < cells.size())
+            .map(cells::get)
+            .filter(text -> !text.isEmpty())
+            .toList();
+    if (!texts.isEmpty() || role.isDepot()) {
+      return partitions.parseSubscription(texts);
+    } else if (!indexes.isEmpty()
+        && defaultSubscription.isAll()
+        && !partitions.knownNames().isEmpty()) {
+      throw new SynclineException(
+          "the device has no partitions; fill in the cell, or enroll it separately to give it all");
+    }
+    return defaultSubscription;
   }
 
   /** Joins the cells of every column called {@code columnName} with spaces. */

@@ -57,7 +57,7 @@ public final class Report {
             output.println();
             output.println(formatLabel(name) + ":");
             writer[0] =
-                new TableWriter(
+                new TablePrinter(
                     output, row.fields.keySet().stream().map(Report::formatLabel).toList());
           }
           List<@Nullable Object> cells = new ArrayList<>(row.fields.values());

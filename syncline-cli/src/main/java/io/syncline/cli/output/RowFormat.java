@@ -12,7 +12,7 @@ public enum RowFormat {
   /** Starts a result that has the columns {@code columnNames}. */
   public RowWriter createWriter(PrintWriter output, List<String> columnNames) {
     return switch (this) {
-      case TABLE -> new TableWriter(output, columnNames);
+      case TABLE -> new TablePrinter(output, columnNames);
       case JSON -> new JsonRowWriter(output, columnNames);
       case CSV -> new CsvWriter(output, columnNames);
     };

@@ -33,4 +33,9 @@ public record OffsetClock(Duration offset) implements Clock {
   public Uptime getUptime() {
     return Clock.SYSTEM.getUptime();
   }
+
+  @Override
+  public long getSleepMillis() {
+    return Clock.SYSTEM.getSleepMillis();
+  }
 }

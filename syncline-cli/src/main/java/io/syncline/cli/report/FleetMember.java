@@ -2,6 +2,7 @@ package io.syncline.cli.report;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.EnrolledSite;
@@ -26,7 +27,8 @@ public record FleetMember(
     boolean isVoter,
     SiteStatus.@Nullable Sync lastSync,
     @Nullable String depotName,
-    SiteStatus.@Nullable ClockRefusal lastRefusal) {
+    SiteStatus.@Nullable ClockRefusal lastRefusal,
+    Subscription subscription) {
 
   /** Returns every site that the depot {@code site} knows, in the order of enrollment. */
   public static List<FleetMember> readMembers(Site site) {
@@ -47,7 +49,8 @@ public record FleetMember(
               voterIds.contains(siteId),
               sync,
               depotName,
-              status.lastRefusal()));
+              status.lastRefusal(),
+              site.getControlStore().getView().getSubscription(enrolled.identity())));
     }
     return members;
   }
@@ -96,6 +99,7 @@ public record FleetMember(
         .addField("role", identity.role())
         .addField("is_revoked", isRevoked)
         .addField("is_voter", isVoter)
+        .addField("partitions", StatusReport.listPartitionNames(subscription))
         .addField("release", readSync(SiteStatus.Sync::release))
         .addField("is_push_refused", isPushRefused())
         .addField("last_sync", readSync(sync -> Instant.ofEpochMilli(sync.epochMillis())))
@@ -129,10 +133,15 @@ public record FleetMember(
   }
 
   /** Returns the columns that fit a terminal. */
-  public Report createSummary() {
-    return new Report()
-        .addField("name", identity.name())
-        .addField("role", isVoter ? "depot, voter" : identity.role())
+  public Report createSummary(boolean isPartitioned) {
+    Report summary =
+        new Report()
+            .addField("name", identity.name())
+            .addField("role", isVoter ? "depot, voter" : identity.role());
+    if (isPartitioned) {
+      summary.addField("partitions", subscription.isAll() ? "all" : subscription.getNames());
+    }
+    return summary
         .addField(
             "last_sync",
             lastSync == null ? "never" : Instant.ofEpochSecond(lastSync.epochMillis() / 1000))

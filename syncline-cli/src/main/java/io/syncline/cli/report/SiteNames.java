@@ -20,19 +20,12 @@ public final class SiteNames {
   public String getName(int siteId) {
     return namesById.computeIfAbsent(
         Migration.getReportedSiteId(siteId),
-        id ->
-            site.getControlStore()
-                .findSite(id)
-                .map(found -> found.identity().name())
-                .orElse("#" + id));
+        id -> site.getControlStore().findSiteName(id).orElse("#" + id));
   }
 
   /** Returns the id of each site that has had {@code name}, and fails if there is none. */
   public List<Integer> listSiteIds(String name) {
-    List<Integer> siteIds =
-        site.getControlStore().listSitesByName(name).stream()
-            .map(found -> found.identity().siteId())
-            .toList();
+    List<Integer> siteIds = site.getControlStore().listSiteIds(name);
     if (siteIds.isEmpty()) {
       throw new SynclineException("no site is named '" + name + "'; 'fleet' lists the sites");
     }

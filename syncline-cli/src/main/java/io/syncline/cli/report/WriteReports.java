@@ -3,15 +3,15 @@ package io.syncline.cli.report;
 import io.syncline.cli.output.Report;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualBatch;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.storage.Replica;
-import io.syncline.storage.log.BatchCursor;
-import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.report.WriteHistory;
+import io.syncline.sync.control.OmittedBlocks;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
 import java.util.AbstractList;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Describes what became of the writes in a depot's retained log. */
 public final class WriteReports {
@@ -52,14 +53,22 @@ public final class WriteReports {
         .limit(replica.getSchema().getVersion())
         .flatMap(migration -> migration.getResidualEffects().batches().stream())
         .filter(batch -> tableIdFilter.test(batch.tableId()))
+        .filter(this::isStored)
         .forEach(
             batch -> consumer.accept(batch.openBatch(site.getControlStore()::findResidualBlock)));
+  }
+
+  /** A device lacks the blocks of other partitions, and those that were omitted when it joined. */
+  private boolean isStored(ResidualBatch batch) {
+    return batch.blockHashes().stream()
+        .allMatch(hash -> site.getControlStore().findResidualBlock(hash).isPresent());
   }
 
   /** Returns whether the log still has every write since the fleet was created. */
   public boolean isLogComplete() {
     try (StreamLog log = site.openLog()) {
-      return log.getLogStartOffsets().isEmpty()
+      return OmittedBlocks.readDigest(site.getControlStore()) == 0
+          && log.getLogStartOffsets().isEmpty()
           && log.getHeads().covers(new VersionVector(replica.getAppliedVector()));
     }
   }
@@ -68,7 +77,8 @@ public final class WriteReports {
     List<Integer> siteIds = new ArrayList<>(names.listSiteIds(siteName));
     boolean isHeadquarters = siteIds.contains(Migration.AUTHOR_SITE_ID);
     if (isHeadquarters) {
-      siteIds.add(Migration.RESIDUAL_SITE_ID);
+      IntStream.rangeClosed(Migration.MIN_RESERVED_SITE_ID, Migration.RESIDUAL_SITE_ID)
+          .forEach(siteIds::add);
     }
     Consumer<Consumer<Batch>> batches =
         consumer -> {
@@ -96,13 +106,7 @@ public final class WriteReports {
 
   private void forEachRetainedBatch(Consumer<Batch> consumer) {
     try (StreamLog log = site.openLog()) {
-      BatchCursor cursor =
-          log.getReader().openBatchCursor(log.getLogStartOffsets().listMissing(log.getHeads()));
-      for (LoggedBatch batch = cursor.readNextBatch();
-          batch != null;
-          batch = cursor.readNextBatch()) {
-        consumer.accept(Batch.decode(batch.encoded()));
-      }
+      log.forEachBatch(log.getHeads(), consumer);
     }
   }
 

@@ -1,30 +1,29 @@
 // Renders fleet.json. Site data reaches the document only through textContent.
 const REFRESH_MILLIS = 5000;
+const SEARCH_DELAY_MILLIS = 200;
 const PAGE_SIZE = 50;
 const HOUR_MILLIS = 3600 * 1000;
 const DAY_MILLIS = 24 * HOUR_MILLIS;
 const REQUEST_TIMEOUT_MILLIS = 4000;
 const CHART = { left: 56, right: 630, top: 8, bottom: 166 };
 
-const DEVICE_FILTERS = {
-  all: (device) => !device.is_revoked,
-  stale: (device) => !device.is_revoked && (device.is_push_refused
-    || getAgeMillis(device.pushed_until) > getStaleHours() * HOUR_MILLIS),
-  quarantine: (device) => !device.is_revoked && device.quarantined_edit_count > 0,
-  pinned: (device) => !device.is_revoked && device.pinned_version !== null,
-  problem: (device) => !device.is_revoked && describeProblem(device) !== "",
-  revoked: (device) => device.is_revoked,
-};
+// The page's URL keeps these inputs, so that a reload does.
+const INPUT_IDS_BY_PARAMETER = { search: "device-search", filter: "device-filter", stale_hours: "stale-hours" };
 
+const initialParameters = new URLSearchParams(location.hash.slice(1));
 let report = null;
-let pageIndex = 0;
-// By table id: the heading of the sorted column, and 1 or -1.
+let pageIndex = Math.max(0, parseInt(initialParameters.get("page")) || 0);
+// The server sorts the devices by this field; a minus sign reverses the order.
+let deviceSort = initialParameters.get("sort") ?? "last_sync";
+let requestCount = 0;
+let refreshTimer;
+// By the id of any other table: the heading of the sorted column, and 1 or -1.
 const sortOrders = new Map();
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count?.toLocaleString("en-US") ?? "-";
-const getStaleHours = () => Number(getElement("stale-hours").value);
-const listDevices = () => report.sites.filter((site) => site.role === "device");
+const getStaleHours = () => Math.max(0, Number(getElement("stale-hours").value));
+const findSite = (siteId) => report.sites.find((site) => site.site_id === siteId);
 
 // Ages use the time that the depots agree on, because the browser's clock may be wrong.
 function getAgeMillis(time) {
@@ -61,32 +60,46 @@ function sortRows(id, rows, columns) {
     : String(getText(a) ?? "").localeCompare(getText(b) ?? "")));
 }
 
-function createHeading(id, [heading, , className]) {
-  const order = sortOrders.get(id);
-  const direction = order?.heading === heading ? order.direction : 0;
+function createHeading([heading, , className], direction, setDirection) {
   const cell = createElement("th", "", className);
   cell.setAttribute("aria-sort", ["descending", "none", "ascending"][direction + 1]);
-  cell.appendChild(createElement("button", heading)).addEventListener("click", () => {
-    sortOrders.set(id, { heading, direction: -direction || 1 });
-    renderTables();
-  });
+  cell.appendChild(createElement("button", heading))
+    .addEventListener("click", () => setDirection(-direction || 1));
   return cell;
 }
 
-// A column is [heading, function from row to text, optional class name, optional numeric sort key].
-function renderTable(id, rows, columns, startIndex = 0, maxRowCount = Infinity) {
+function createLocalHeading(column, id) {
+  const order = sortOrders.get(id);
+  return createHeading(column, order?.heading === column[0] ? order.direction : 0, (direction) => {
+    sortOrders.set(id, { heading: column[0], direction });
+    renderTables();
+  });
+}
+
+function createDeviceHeading(column) {
+  const field = column[3];
+  return createHeading(column, { [field]: 1, [`-${field}`]: -1 }[deviceSort] ?? 0, (direction) => {
+    deviceSort = direction > 0 ? field : `-${field}`;
+    showPage(0);
+  });
+}
+
+// A column is [heading, function from row to text, optional class name, optional sort key].
+function renderTable(id, rows, columns, createColumnHeading = createLocalHeading) {
   const table = getElement(id);
+  const focusIndex = [...table.querySelectorAll("button")].indexOf(document.activeElement);
   table.replaceChildren();
   if (rows.length === 0) {
     table.append(createElement("caption", "None", "muted"));
     return;
   }
-  table.createTHead().insertRow().append(...columns.map((column) => createHeading(id, column)));
+  table.createTHead().insertRow().append(...columns.map((column) => createColumnHeading(column, id)));
   const body = table.createTBody();
-  for (const row of sortRows(id, rows, columns).slice(startIndex, startIndex + maxRowCount)) {
+  for (const row of sortRows(id, rows, columns)) {
     body.insertRow().append(
       ...columns.map(([, getText, className]) => createElement("td", getText(row) ?? "-", className)));
   }
+  table.querySelectorAll("button")[focusIndex]?.focus({ preventScroll: true });
 }
 
 function renderHealth(state, problems) {
@@ -119,13 +132,12 @@ function renderHeader() {
 }
 
 function renderTotals() {
-  const countDevices = (filter) => listDevices().filter(DEVICE_FILTERS[filter]).length;
   const totals = [
     ["Schema version", report.schema_version],
-    ["Devices", countDevices("all")],
+    ["Devices", report.device_count],
     ["Connected here", report.device_connection_count],
-    [`Not synced in ${getStaleHours()} h`, countDevices("stale")],
-    ["With held edits", countDevices("quarantine")],
+    [`Not synced in ${getStaleHours()} h`, report.stale_device_count],
+    ["Sites with held edits", report.holding_site_count],
     ["Dropped values", report.dropped_value_count],
     ["Conflicts", report.fleet_conflict_count],
     ["Unapplied log, kB", Math.ceil(report.unapplied_byte_count / 1000)],
@@ -171,19 +183,11 @@ function renderSyncChart() {
 }
 
 function renderVersions() {
-  const devices = listDevices().filter(DEVICE_FILTERS.all);
-  const versions = [...new Set(devices.map((device) => device.schema_version))];
-  const createAgeColumn = (heading, minAge, maxAge) => [heading, (version) => formatCount(
-    devices.filter((device) => device.schema_version === version
-      && getAgeMillis(device.last_sync) >= minAge && getAgeMillis(device.last_sync) < maxAge).length),
-    "number"];
-  renderTable("versions", versions.sort((a, b) => (b ?? -1) - (a ?? -1)), [
-    ["Version", (version) => version ?? "never synced"],
-    createAgeColumn("Last hour", -Infinity, HOUR_MILLIS),
-    createAgeColumn("Last day", HOUR_MILLIS, DAY_MILLIS),
-    createAgeColumn("Last week", DAY_MILLIS, 7 * DAY_MILLIS),
-    createAgeColumn("Longer", 7 * DAY_MILLIS, Infinity),
-    createAgeColumn("Total", -Infinity, Infinity),
+  renderTable("versions", report.versions, [
+    ["Version", (row) => row.schema_version ?? "never synced"],
+    ...["Last hour", "Last day", "Last week", "Longer"].map(
+      (heading, index) => [heading, (row) => formatCount(row.counts_by_age[index]), "number"]),
+    ["Total", (row) => formatCount(row.counts_by_age.reduce((sum, count) => sum + count)), "number"],
   ]);
 }
 
@@ -202,15 +206,13 @@ function renderDepots() {
     ["Version", (depot) => sites.get(depot.name)?.schema_version, "number"],
     ["Lag, entries", (depot) => formatCount(depot.lag_entry_count), "number"],
     ["Pin", (depot) => sites.get(depot.name)?.pinned_version, "number"],
+    ["Held edits", (depot) => formatCount(sites.get(depot.name)?.quarantined_edit_count), "number"],
     ["Problem", getProblem],
   ]);
 }
 
 function renderClockRefusals() {
-  const sites = report.sites.filter((site) => !site.is_revoked && site.clock_refusal_time !== null)
-    .sort((a, b) => b.is_clock_refused - a.is_clock_refused
-      || getAgeMillis(a.clock_refusal_time) - getAgeMillis(b.clock_refusal_time));
-  renderTable("clock-refusals", sites, [
+  renderTable("clock-refusals", report.clock_refusal_site_ids.map(findSite), [
     ["Site", (site) => site.name],
     ["Refused", (site) => formatAge(site.clock_refusal_time), "",
       (site) => getAgeMillis(site.clock_refusal_time)],
@@ -221,6 +223,8 @@ function renderClockRefusals() {
 }
 
 function renderQuarantineAndViolations() {
+  getElement("quarantine-summary").textContent = report.quarantine_group_count === report.quarantine.length
+    ? "" : `the first ${report.quarantine.length} of ${formatCount(report.quarantine_group_count)} groups`;
   renderTable("quarantine", report.quarantine, [
     ["Reason", (group) => group.reason],
     ["Author", (group) => group.author],
@@ -236,34 +240,33 @@ function renderQuarantineAndViolations() {
     ["Constraint", (violation) => violation.constraint],
     ["Rows", (violation) => formatCount(violation.row_count), "number"],
   ]);
+  if (report.violation_count === null) getElement("violations").caption.textContent = "Unknown";
 }
 
-// Only one page of devices is in the document, least recently synced first.
 function renderDevices() {
-  const searchText = getElement("device-search").value.trim().toLowerCase();
-  const devices = listDevices().filter(DEVICE_FILTERS[getElement("device-filter").value])
-    .filter((device) => `${device.name} ${device.depot ?? ""}`.toLowerCase().includes(searchText))
-    .sort((a, b) => getAgeMillis(b.last_sync) - getAgeMillis(a.last_sync));
-  const lastPageIndex = Math.max(0, Math.ceil(devices.length / PAGE_SIZE) - 1);
+  const page = report.device_pages[getElement("device-filter").value || "all"];
+  const lastPageIndex = Math.max(0, Math.ceil(page.count / PAGE_SIZE) - 1);
   pageIndex = Math.min(pageIndex, lastPageIndex);
   const startIndex = pageIndex * PAGE_SIZE;
-  const page = devices.slice(startIndex, startIndex + PAGE_SIZE);
-  getElement("page-range").textContent = page.length === 0 ? ""
-    : `${formatCount(startIndex + 1)} to ${formatCount(startIndex + page.length)}`
-      + ` of ${formatCount(devices.length)}`;
+  getElement("page-range").textContent = page.count === 0 ? ""
+    : `${formatCount(startIndex + 1)} to ${formatCount(startIndex + page.site_ids.length)}`
+      + ` of ${formatCount(page.count)}`;
   getElement("previous-page").disabled = pageIndex === 0;
   getElement("next-page").disabled = pageIndex === lastPageIndex;
-  renderTable("devices", devices, [
-    ["Name", (device) => device.name],
-    ["Last sync", (device) => formatAge(device.last_sync), "", (device) => getAgeMillis(device.last_sync)],
-    ["Release", (device) => device.release],
-    ["Depot", (device) => device.depot],
-    ["Version", (device) => device.schema_version, "number"],
-    ["Pin", (device) => device.pinned_version, "number"],
-    ["Unsent at last sync", (device) => formatCount(device.pending_edit_count), "number"],
-    ["Held edits", (device) => formatCount(device.quarantined_edit_count), "number"],
-    ["Problem", describeProblem],
-  ], startIndex, PAGE_SIZE);
+  renderTable("devices", page.site_ids.map(findSite), [
+    ["Name", (device) => device.name, "", "name"],
+    ["Last sync", (device) => formatAge(device.last_sync), "", "last_sync"],
+    ["Duration", (device) => device.duration_millis ? formatDuration(device.duration_millis) : null,
+      "number", "duration_millis"],
+    ["Release", (device) => device.release, "", "release"],
+    ["Depot", (device) => device.depot, "", "depot"],
+    ["Partitions", (device) => device.partitions?.join(", ") ?? "all", "", "partitions"],
+    ["Version", (device) => device.schema_version, "number", "schema_version"],
+    ["Pin", (device) => device.pinned_version, "number", "pinned_version"],
+    ["Unsent at last sync", (device) => formatCount(device.pending_edit_count), "number", "pending_edit_count"],
+    ["Held edits", (device) => formatCount(device.quarantined_edit_count), "number", "quarantined_edit_count"],
+    ["Problem", describeProblem, "", "problem"],
+  ], createDeviceHeading);
 }
 
 function renderTables() {
@@ -274,30 +277,65 @@ function renderTables() {
 
 function showPage(index) {
   pageIndex = index;
-  if (report !== null) renderDevices();
+  location.replace(`#${createParameters()}`);
+  refreshReport();
 }
 
+function createParameters() {
+  const inputs = Object.entries(INPUT_IDS_BY_PARAMETER).map(([name, id]) => [name, getElement(id).value]);
+  return new URLSearchParams(
+    { ...Object.fromEntries(inputs), stale_hours: getStaleHours(), sort: deviceSort, page: pageIndex });
+}
+
+function renderFailure(error) {
+  const isSignedOut = error.cause === 401;
+  renderHealth(isSignedOut ? "signed out" : "unreachable", [{
+    title: isSignedOut ? "This depot no longer accepts the token" : "This depot does not answer",
+    subjects: [`${error.message}. The figures below are outdated.`],
+    next_step: isSignedOut ? "Reload the page, and sign in with the content of DIR/admin-token."
+      : "Check that 'syncline serve DIR' runs there, and read its log.",
+  }]);
+}
+
+// A later call supersedes this one, whose response is then ignored.
 async function refreshReport() {
+  clearTimeout(refreshTimer);
+  const requestNumber = ++requestCount;
   try {
     // location.origin omits credentials in the page's URL, which fetch rejects.
-    const response = await fetch(new URL("fleet.json", location.origin + location.pathname),
+    const response = await fetch(new URL(`fleet.json?${createParameters()}`, location.origin + location.pathname),
       { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
-    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    report = await response.json();
+    if (!response.ok) throw new Error(`HTTP status ${response.status}`, { cause: response.status });
+    const receivedReport = await response.json();
+    if (requestNumber !== requestCount) return;
+    report = receivedReport;
     [renderHeader, renderSyncChart, renderTables].forEach((render) => render());
   } catch (error) {
-    renderHealth("unreachable", [{
-      title: "This depot does not answer",
-      subjects: [`${error.message}. The figures below are outdated.`],
-      next_step: "Check that 'syncline serve' runs there, and read its log.",
-    }]);
+    if (requestNumber !== requestCount) return;
+    renderFailure(error);
   }
-  setTimeout(refreshReport, REFRESH_MILLIS);
+  refreshTimer = setTimeout(refreshReport, REFRESH_MILLIS);
 }
 
-getElement("device-search").addEventListener("input", () => showPage(0));
-getElement("device-filter").addEventListener("change", () => showPage(0));
-getElement("stale-hours").addEventListener("input", renderTables);
+// The report has a page for each filter, so the first one needs no request.
+function changeFilter() {
+  if (report !== null && pageIndex === 0) renderDevices();
+  showPage(0);
+}
+
+// The depot reads every site for each request, so typing sends one after a pause.
+function scheduleSearch() {
+  requestCount++;
+  clearTimeout(refreshTimer);
+  refreshTimer = setTimeout(() => showPage(0), SEARCH_DELAY_MILLIS);
+}
+
+for (const [name, id] of Object.entries(INPUT_IDS_BY_PARAMETER)) {
+  getElement(id).value = initialParameters.get(name) ?? getElement(id).value;
+}
+getElement("device-search").addEventListener("input", scheduleSearch);
+getElement("device-filter").addEventListener("change", changeFilter);
+getElement("stale-hours").addEventListener("input", scheduleSearch);
 getElement("previous-page").addEventListener("click", () => showPage(pageIndex - 1));
 getElement("next-page").addEventListener("click", () => showPage(pageIndex + 1));
 refreshReport();

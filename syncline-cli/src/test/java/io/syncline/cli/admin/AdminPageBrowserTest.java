@@ -6,6 +6,7 @@ import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import io.syncline.core.time.Clock;
 import io.syncline.sync.depot.DepotNode;
@@ -22,12 +23,14 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Drives the page in Chromium ({@code -Dchromium.path}), and writes {@code target/admin-page.png}.
  */
+@Tag("full")
 class AdminPageBrowserTest {
   private static Playwright playwright;
   private static Browser browser;
@@ -73,11 +76,15 @@ class AdminPageBrowserTest {
       page.screenshot(new Page.ScreenshotOptions().setPath(Path.of("target/admin-phone.png")));
       page.click("#devices th button >> text=Name");
       assertText("#devices tbody tr:first-child", "laptop-0001");
+      assertText("#devices :focus", "Name");
 
       page.click("#next-page");
       assertText("#page-range", "51 to 100 of 4,000");
       page.selectOption("#device-filter", "pinned");
       assertText("#page-range", "1 to 50 of 400");
+      page.reload();
+      assertText("#page-range", "1 to 50 of 400");
+      assertText("#devices tbody tr:first-child", "laptop-0010");
       page.selectOption("#device-filter", "all");
       page.fill("#device-search", "laptop-0007");
       assertText("#devices", GeneratedFleet.MARKUP);
@@ -103,8 +110,18 @@ class AdminPageBrowserTest {
   void reportsAServerThatHangs() {
     try (AdminServer unused = openPage(new GeneratedFleet())) {
       assertText("#site-name", "headquarters");
-      page.route("**/fleet.json", route -> {});
+      page.route("**/fleet.json*", route -> {});
       assertText("#readiness", "unreachable");
+    }
+  }
+
+  @Test
+  void reportsAChangedToken() {
+    try (AdminServer unused = openPage(new GeneratedFleet())) {
+      assertText("#site-name", "headquarters");
+      page.route(
+          "**/fleet.json*", route -> route.fulfill(new Route.FulfillOptions().setStatus(401)));
+      assertText("#readiness", "signed out");
     }
   }
 

@@ -3,6 +3,8 @@ package io.syncline.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.cli.output.JsonFormat;
+import io.syncline.cli.output.Report;
 import io.syncline.sync.runtime.Address;
 import java.io.IOException;
 import java.net.URI;
@@ -68,6 +70,22 @@ class AdminServerTest {
         .contains("\"violation_count\":3")
         .containsOnlyOnce("\"constraint\":\"serial\"")
         .doesNotContain("\"key\"", "\"values\"");
+  }
+
+  @Test
+  void sendsUnderOneMegabyteForTenTimesTheFleet() {
+    Report report = new GeneratedFleet(1_000, 40_000).createFleetReport(DeviceQuery.parseQuery(""));
+
+    assertThat(JsonFormat.formatJson(report)).hasSizeLessThan(1_000_000).contains("laptop-");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sort=color", "page=-1", "stale_hours=many"})
+  void namesAnInvalidParameter(String parameter) throws Exception {
+    HttpResponse<String> response = sendRequest(createRequest("/fleet.json?" + parameter));
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).startsWith(parameter + " must be");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.syncline.cli.admin;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.util.Release;
 import io.syncline.core.util.Text;
 import io.syncline.storage.capture.Violations;
@@ -43,8 +44,12 @@ final class GeneratedFleet implements AdminSource {
   private volatile boolean isReady = true;
 
   GeneratedFleet() {
-    IntStream.rangeClosed(2, DEPOT_COUNT).forEach(this::addDepot);
-    IntStream.rangeClosed(1, DEVICE_COUNT).forEach(this::addDevice);
+    this(DEPOT_COUNT, DEVICE_COUNT);
+  }
+
+  GeneratedFleet(int depotCount, int deviceCount) {
+    IntStream.rangeClosed(2, depotCount).forEach(this::addDepot);
+    IntStream.rangeClosed(1, deviceCount).forEach(this::addDevice);
     addDevice(REVOKED_DEVICE_NUMBER);
     DepotStats.Counters counters = new DepotStats.Counters(180, 3, 0, 9, 9, 0, 9, 9, 0, 9, 9, 9);
     List<DepotStats.Round> rounds = Stream.generate(this::generateRound).limit(180).toList();
@@ -53,7 +58,7 @@ final class GeneratedFleet implements AdminSource {
             "headquarters",
             Instant.ofEpochMilli(NOW_MILLIS),
             new DepotStats(
-                null, false, null, 25, 6, 1 << 30, 840_000, 120, counters, peers, rounds, 0),
+                null, false, null, 25, 6, 0, 1 << 30, 840_000, 120, counters, peers, rounds, 0),
             new ReplicaStatus(1, 14, 14, 0, 37, 212, List.of(), List.of()),
             List.of(
                 createGroup("predecessor", 14, "laptop-0912", 37),
@@ -86,8 +91,8 @@ final class GeneratedFleet implements AdminSource {
   }
 
   @Override
-  public Report createFleetReport() {
-    return observation.createReport();
+  public Report createFleetReport(DeviceQuery query) {
+    return observation.createReport(query);
   }
 
   private void addDepot(int siteId) {
@@ -114,7 +119,14 @@ final class GeneratedFleet implements AdminSource {
             2,
             null);
     members.add(
-        new FleetMember(new SiteIdentity(siteId, name, Role.DEPOT), false, true, sync, name, null));
+        new FleetMember(
+            new SiteIdentity(siteId, name, Role.DEPOT),
+            false,
+            true,
+            sync,
+            name,
+            null,
+            Subscription.ALL));
   }
 
   private void addDevice(int number) {
@@ -149,7 +161,13 @@ final class GeneratedFleet implements AdminSource {
     String depotName = peers.get(number % peers.size()).name();
     members.add(
         new FleetMember(
-            identity, number == REVOKED_DEVICE_NUMBER, false, sync, depotName, refusal));
+            identity,
+            number == REVOKED_DEVICE_NUMBER,
+            false,
+            sync,
+            depotName,
+            refusal,
+            Subscription.ALL));
   }
 
   private DepotStats.Round generateRound() {

@@ -3,9 +3,9 @@ package io.syncline.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.Violations;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;

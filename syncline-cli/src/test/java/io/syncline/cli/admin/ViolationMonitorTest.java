@@ -25,7 +25,7 @@ class ViolationMonitorTest {
 
     assertThat(Polling.waitUntil(Duration.ofMinutes(1), () -> !monitor.isPending())).isTrue();
     DepotStats stats =
-        new DepotStats(null, false, null, 0, 0, 0, 0, 0, null, List.of(), List.of(), 0);
+        new DepotStats(null, false, null, 0, 0, 0, 0, 0, 0, null, List.of(), List.of(), 0);
     DepotObservation observation =
         new DepotObservation(
             "hq",

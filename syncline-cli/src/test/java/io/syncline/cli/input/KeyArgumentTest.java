@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
-import io.syncline.storage.schema.plan.MigrationPlanner;
+import io.syncline.planner.plan.MigrationPlanner;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

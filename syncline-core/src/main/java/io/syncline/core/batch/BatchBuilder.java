@@ -12,11 +12,14 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Folds, sorts and encodes the edits of one batch in bounded memory. Not thread-safe. */
 public final class BatchBuilder {
@@ -41,6 +44,8 @@ public final class BatchBuilder {
   private int pendingTimestampCount;
   private int pendingCellCount;
   private long pendingByteCount;
+  private @Nullable SegmentLink segmentLink;
+  private @Nullable PartitionGroup group;
   private long editCount;
   private long cellCount;
   private long decodedByteCount;
@@ -54,6 +59,11 @@ public final class BatchBuilder {
   public interface RowAnnotator {
     /** Replaces each of {@code rows}, which are the folded rows of one chunk in key order. */
     void annotateRows(Table table, List<RowState> rows);
+
+    /** Returns whether a later edit of the row did not see this write, and so has not folded it. */
+    default boolean isHidden(Timestamp writeTime) {
+      return false;
+    }
   }
 
   /**
@@ -79,6 +89,11 @@ public final class BatchBuilder {
    */
   public void enableFoldedTimes() {
     recordsFoldedTimes = true;
+  }
+
+  /** Makes a site on an older version hold the batch, even if its edits fit that version. */
+  public void requireSchemaVersion() {
+    requiredVersion.requireVersion(schemaVersion);
   }
 
   public int getSchemaVersion() {
@@ -120,6 +135,59 @@ public final class BatchBuilder {
     }
   }
 
+  /** Keeps the edits added so far from being folded into later ones. */
+  public void finishChunk() {
+    flushChunk(Chunk::encodeStreams);
+  }
+
+  /** Selects {@link BatchHeader#EXTENDED_FORMAT_VERSION}, which needs feature level 4. */
+  public void setSegmentLink(SegmentLink segmentLink) {
+    this.segmentLink = segmentLink;
+  }
+
+  /**
+   * Starts the body with offsets of the author's cut, the vector that covers the row clocks that it
+   * has collected. Needs {@link #setSegmentLink}.
+   */
+  public void writeCutOffsets(Map<Long, Long> offsetsByStreamId) {
+    if (!offsetsByStreamId.isEmpty()) {
+      ByteWriter writer = new ByteWriter();
+      writer.writeByte(Batch.CUT_CODE);
+      for (Map.Entry<Long, Long> entry : offsetsByStreamId.entrySet()) {
+        if (writer.getSize() > Batch.MAX_CUT_BYTES / 2) {
+          break; // The next seal announces the rest.
+        }
+        writer.writeFixed(entry.getKey(), Long.BYTES);
+        writer.writeVarint(entry.getValue());
+      }
+      writePart(writer.toByteArray());
+    }
+  }
+
+  /** Places the batch in a partitioned fleet. Needs {@link #setSegmentLink}. */
+  public void setGroup(PartitionGroup group) {
+    this.group = group;
+  }
+
+  /** Encodes the remaining edits, so that {@link #getMaxClock} is final. Idempotent. */
+  public void finishBody(int siteId) {
+    flushChunk(
+        pendingByteCount > MAX_INLINE_BYTES
+            ? Chunk::encodeStreams
+            : rows -> Chunk.encodeInline(rows, new Timestamp(maxClock, siteId)));
+    foldedTimes.removeIf(annotator::isHidden);
+    if (!foldedTimes.isEmpty()) {
+      writeChunk(
+          Chunk.encodeFoldedTimes(
+              foldedTimes.subList(0, Math.min(foldedTimes.size(), Chunk.MAX_ROW_COUNT))));
+    }
+    foldedTimes.clear();
+  }
+
+  public long getMaxClock() {
+    return maxClock;
+  }
+
   /**
    * Ends the batch.
    *
@@ -127,18 +195,10 @@ public final class BatchBuilder {
    */
   public Batch buildBatch(
       int siteId, ChainHead predecessor, long schemaHash, Supplier<ByteSource> bodySupplier) {
-    flushChunk(
-        pendingByteCount > MAX_INLINE_BYTES
-            ? Chunk::encodeStreams
-            : rows -> Chunk.encodeInline(rows, new Timestamp(maxClock, siteId)));
-    if (!foldedTimes.isEmpty()) {
-      writeChunk(
-          Chunk.encodeFoldedTimes(
-              foldedTimes.subList(0, Math.min(foldedTimes.size(), Chunk.MAX_ROW_COUNT))));
-    }
+    finishBody(siteId);
     BatchHeader header =
         new BatchHeader(
-            BatchHeader.FORMAT_VERSION,
+            segmentLink == null ? BatchHeader.FORMAT_VERSION : BatchHeader.EXTENDED_FORMAT_VERSION,
             siteId,
             predecessor.sequence() + 1,
             predecessor.hash(),
@@ -150,7 +210,9 @@ public final class BatchBuilder {
             cellCount,
             decodedByteCount,
             Math.min(minClock, maxClock),
-            maxClock);
+            maxClock,
+            Objects.requireNonNullElse(segmentLink, SegmentLink.DETACHED),
+            group);
     return new Batch(header, Hash.fromBytes(digest.digest(header.encode())), bodySupplier.get());
   }
 
@@ -211,8 +273,12 @@ public final class BatchBuilder {
 
   private void writeChunk(Chunk.Encoded chunk) {
     decodedByteCount += chunk.decodedByteCount();
+    writePart(chunk.bytes());
+  }
+
+  private void writePart(byte[] content) {
     ByteWriter part = new ByteWriter();
-    part.writeSizedBytes(chunk.bytes());
+    part.writeSizedBytes(content);
     byte[] bytes = part.toByteArray();
     digest.update(bytes);
     bodySink.accept(bytes);

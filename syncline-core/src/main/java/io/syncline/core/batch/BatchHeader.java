@@ -1,12 +1,14 @@
 package io.syncline.core.batch;
 
 import io.syncline.core.codec.ByteReader;
+import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.TimestampCodec;
 import io.syncline.core.util.Text;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a batch: consecutive whole transactions of one site under one schema version.
@@ -15,6 +17,10 @@ import io.syncline.core.util.Text;
  * hashes. Version 1 has no {@code minClock}. Version 2 ends with the three clocks instead, in
  * {@link TimestampCodec}: {@code maxClock}, {@code minClock} and {@code predecessorClock}, each
  * relative to the one before.
+ *
+ * <p>Version 3, which needs feature level 4, adds a byte of flags after the clocks. The 4 bytes of
+ * the predecessor's segment id follow it, then its receipt as 8 bytes of stream id and a varint
+ * offset, and then the {@link PartitionGroup}, each if its flag is set.
  *
  * @param formatVersion a batch keeps the version that sealed it, because its hash covers its bytes
  * @param sequence the position in the site's chain, from 1; a restored site reuses positions
@@ -27,6 +33,8 @@ import io.syncline.core.util.Text;
  * @param cellCount the number of cells after folding
  * @param minClock the least clock in the body; in format version 1, a lower bound
  * @param maxClock the greatest clock in the body
+ * @param segmentLink {@link SegmentLink#DETACHED} before format version 3
+ * @param group null in a fleet without partitions
  */
 public record BatchHeader(
     int formatVersion,
@@ -41,15 +49,41 @@ public record BatchHeader(
     long cellCount,
     long decodedByteCount,
     long minClock,
-    long maxClock) {
-  /** The version that this release writes. */
+    long maxClock,
+    SegmentLink segmentLink,
+    @Nullable PartitionGroup group) {
+  /** The version of a batch without a segment or a group, which release 0.3.0 reads. */
   public static final int FORMAT_VERSION = 2;
+
+  public static final int EXTENDED_FORMAT_VERSION = 3;
 
   public static final int HEADQUARTERS_SITE_ID = 1;
 
-  static final int MAX_BYTE_COUNT = 128;
+  public static final int MAX_BYTE_COUNT = 153 + PartitionGroup.MAX_BYTE_COUNT;
 
-  private static final long MAX_COUNT = 1L << 40;
+  /** Only a header with dozens of links is longer. */
+  private static final int USUAL_BYTE_COUNT = 512;
+
+  static final long MAX_COUNT = 1L << 40;
+
+  private static final int IS_FIRST_FLAG = 1;
+  private static final int HAS_PREDECESSOR_SEGMENT_FLAG = 2;
+  private static final int HAS_GROUP_FLAG = 4;
+  private static final int HAS_RECEIPT_FLAG = 8;
+  private static final int ALL_FLAGS = 15;
+
+  public int getPartitionId() {
+    return group == null ? 0 : group.partitionId();
+  }
+
+  /** Returns false if the next batch of the chain has more edits of the same transactions. */
+  public boolean isLastOfGroup() {
+    return group == null || group.laterSiblings().isEmpty();
+  }
+
+  public int getPredecessorPartitionId() {
+    return group == null ? 0 : group.predecessorPartitionId();
+  }
 
   public long getMaxEpochMillis() {
     return Timestamp.toEpochMillis(maxClock);
@@ -62,11 +96,14 @@ public record BatchHeader(
 
   /** Returns the header of the same body after {@code head}. */
   public BatchHeader withPredecessor(ChainHead head) {
-    return withPredecessor(head, schemaHash);
+    return withPredecessor(head, SegmentLink.DETACHED, schemaHash);
   }
 
-  /** Also moves the batch to another publication of its schema version. */
-  public BatchHeader withPredecessor(ChainHead head, long schemaHash) {
+  /**
+   * Also takes the {@code link} to that head, and moves the batch to another publication of its
+   * schema version.
+   */
+  public BatchHeader withPredecessor(ChainHead head, SegmentLink link, long schemaHash) {
     return new BatchHeader(
         formatVersion,
         siteId,
@@ -80,7 +117,31 @@ public record BatchHeader(
         cellCount,
         decodedByteCount,
         minClock,
-        maxClock);
+        maxClock,
+        head.hash().equals(predecessor) || formatVersion < EXTENDED_FORMAT_VERSION
+            ? segmentLink
+            : link,
+        group);
+  }
+
+  /** Returns the header of the same body and predecessor in a partitioned fleet. */
+  public BatchHeader withGroup(SegmentLink link, PartitionGroup newGroup) {
+    return new BatchHeader(
+        EXTENDED_FORMAT_VERSION,
+        siteId,
+        sequence,
+        predecessor,
+        predecessorClock,
+        schemaVersion,
+        schemaHash,
+        requiredVersion,
+        editCount,
+        cellCount,
+        decodedByteCount,
+        minClock,
+        maxClock,
+        link,
+        newGroup);
   }
 
   public byte[] encode() {
@@ -105,17 +166,53 @@ public record BatchHeader(
       writeClock(minClock, maxClock, writer);
       writeClock(predecessorClock, minClock, writer);
     }
+    if (formatVersion == EXTENDED_FORMAT_VERSION) {
+      writeExtension(writer);
+    }
     return writer.toByteArray();
+  }
+
+  private void writeExtension(ByteWriter writer) {
+    boolean hasPredecessorSegment = segmentLink.predecessorSegmentId() != SegmentLink.UNKNOWN_ID;
+    writer.writeByte(
+        (segmentLink.isFirst() ? IS_FIRST_FLAG : 0)
+            | (hasPredecessorSegment ? HAS_PREDECESSOR_SEGMENT_FLAG : 0)
+            | (segmentLink.receiptOffset() > 0 ? HAS_RECEIPT_FLAG : 0)
+            | (group != null ? HAS_GROUP_FLAG : 0));
+    if (hasPredecessorSegment) {
+      writer.writeFixed(segmentLink.predecessorSegmentId(), Integer.BYTES);
+    }
+    if (segmentLink.receiptOffset() > 0) {
+      writer.writeFixed(segmentLink.receiptStreamId(), Long.BYTES);
+      writer.writeVarint(segmentLink.receiptOffset());
+    }
+    if (group != null) {
+      group.writeGroup(writer, maxClock);
+    }
+  }
+
+  /** Returns a prefix of {@code encodedBatch} that includes its header, if that is well formed. */
+  public static byte[] readPrefix(ByteSource encodedBatch) {
+    if (encodedBatch.getSize() > 16 * USUAL_BYTE_COUNT) {
+      byte[] prefix = encodedBatch.read(0, USUAL_BYTE_COUNT);
+      try {
+        read(new ByteReader(prefix));
+        return prefix;
+      } catch (MalformedDataException expected) {
+        // The header is longer, or the caller meets the same error.
+      }
+    }
+    return encodedBatch.read(0, (int) Math.min(encodedBatch.getSize(), MAX_BYTE_COUNT));
   }
 
   /** Reads a header from the start of an encoded batch. */
   public static BatchHeader read(ByteReader reader) {
     int formatVersion = reader.readByte();
-    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > EXTENDED_FORMAT_VERSION) {
       throw new MalformedDataException(
           Text.format(
               "batch formatVersion=%d is not supported (expected 1 to %d); upgrade Syncline",
-              formatVersion, FORMAT_VERSION));
+              formatVersion, EXTENDED_FORMAT_VERSION));
     }
     boolean isVersion1 = formatVersion == 1;
     int siteId = reader.readBoundedInt("siteId", Timestamp.MAX_SITE_ID);
@@ -134,6 +231,17 @@ public record BatchHeader(
     long minClock =
         isVersion1 ? Math.min(version1PredecessorClock, maxClock) : readClock(maxClock, reader);
     long predecessorClock = isVersion1 ? version1PredecessorClock : readClock(minClock, reader);
+    int flags =
+        formatVersion == EXTENDED_FORMAT_VERSION
+            ? reader.readBoundedInt("flags", ALL_FLAGS)
+            : IS_FIRST_FLAG;
+    int predecessorSegmentId =
+        (flags & HAS_PREDECESSOR_SEGMENT_FLAG) != 0
+            ? (int) reader.readFixed(Integer.BYTES)
+            : SegmentLink.UNKNOWN_ID;
+    boolean hasReceipt = (flags & HAS_RECEIPT_FLAG) != 0;
+    long receiptStreamId = hasReceipt ? reader.readFixed(Long.BYTES) : 0;
+    long receiptOffset = hasReceipt ? reader.readBoundedLong("receiptOffset", Long.MAX_VALUE) : 0;
     return new BatchHeader(
         formatVersion,
         siteId,
@@ -147,7 +255,10 @@ public record BatchHeader(
         cellCount,
         decodedByteCount,
         minClock,
-        maxClock);
+        maxClock,
+        new SegmentLink(
+            predecessorSegmentId, (flags & IS_FIRST_FLAG) != 0, receiptStreamId, receiptOffset),
+        (flags & HAS_GROUP_FLAG) != 0 ? PartitionGroup.readGroup(reader, maxClock) : null);
   }
 
   private static void writeClock(long clock, long referenceClock, ByteWriter writer) {

@@ -2,6 +2,7 @@ package io.syncline.core.batch;
 
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.partition.Partitions;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
@@ -17,8 +18,10 @@ import io.syncline.core.value.Value.RealValue;
 import io.syncline.core.value.Value.StorageClass;
 import io.syncline.core.value.Value.TextValue;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -67,13 +70,43 @@ public final class BatchValidator {
     validator.checkCondition(
         (header.sequence() == 1) == header.predecessor().equals(Hash.ZERO),
         "only sequence 1 has no predecessor");
-    if (batch.isEnvelope()) {
-      validator.checkCondition(maxEnvelopeDepth > 0, "envelopes are nested too deeply");
-      validateBatch(Envelope.decode(batch).batch(), catalog, maxEnvelopeDepth - 1);
+    validator.validateGroup();
+    if (MissedWriteNotice.isNotice(batch)) {
+      validator.checkCondition(
+          !MissedWriteNotice.decode(batch).rows().isEmpty(), "a notice is empty");
       return;
     }
+    if (batch.isEnvelope()) {
+      validator.checkCondition(maxEnvelopeDepth > 0, "envelopes are nested too deeply");
+      Batch content = Envelope.decode(batch).batch();
+      validator.checkCondition(
+          content.header().getPartitionId() == header.getPartitionId(),
+          "an envelope has a batch of another partition");
+      validateBatch(content, catalog, maxEnvelopeDepth - 1);
+      return;
+    }
+    validator.checkCondition(
+        batch.readCutOffsets().keySet().stream().allMatch(streamId -> streamId >= 0),
+        "its cut has a negative streamId");
     batch.forEachChunk(validator::validateChunk);
     validator.validateTotals();
+  }
+
+  private void validateGroup() {
+    PartitionGroup group = header.group();
+    if (group == null) {
+      checkCondition(!catalog.isPartitioned(), "it names no partition");
+      return;
+    }
+    checkCondition(catalog.isPartitioned(), "the fleet has no partitions");
+    Set<Integer> partitionIds = new HashSet<>(Set.of(group.partitionId()));
+    long previousClock = header.maxClock();
+    for (PartitionGroup.Link sibling : group.laterSiblings()) {
+      checkCondition(
+          partitionIds.add(sibling.partitionId()) && sibling.maxClock() >= previousClock,
+          "its siblings repeat a partition or are out of order");
+      previousClock = sibling.maxClock();
+    }
   }
 
   private void validateChunk(Chunk chunk) {
@@ -112,6 +145,9 @@ public final class BatchValidator {
 
   private void validateRow(Table table, BitSet cellColumnIds, RowState row) {
     validateKey(table, row.key());
+    checkCondition(
+        Partitions.computeId(table, row.key()) == header.getPartitionId(),
+        "a row belongs to another partition");
     checkCondition(
         row.insertTime() != null || row.deleteTime() != null || !row.cells().isEmpty(),
         "a row has no edit");

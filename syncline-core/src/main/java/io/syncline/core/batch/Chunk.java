@@ -15,13 +15,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * A part of a batch's body that decodes by itself: rows folded per key, sorted by table and key.
  *
- * <p>The first varint is {@code count << 2 | layoutCode}; codes 2 and 3 are reserved. Code 1 is
- * {@link ChunkLayout#INLINE}: {@code count} sections follow, each as its tableId, rowCount, length
- * and bytes. Its timestamps are relative to the batch's {@code maxClock}.
+ * <p>The first varint is {@code count << 2 | layoutCode}; code 2 is {@link Batch#CUT_CODE}, and 3
+ * is reserved. Code 1 is {@link ChunkLayout#INLINE}: {@code count} sections follow, each as its
+ * tableId, rowCount, length and bytes. Its timestamps are relative to the batch's {@code maxClock}.
  *
  * <p>Code 0 is {@link ChunkLayout#STREAMS}, whose {@code count} is the rowCount; format version 1
  * starts with the plain rowCount. Then, in varints: cellCount, decodedByteCount, sectionCount; the
@@ -56,6 +57,8 @@ public final class Chunk {
 
   /** With at least three bytes per row, this bounds the rows and cells of an inline chunk too. */
   private static final int MAX_INLINE_BYTES = 3 * MAX_ROW_COUNT;
+
+  private static final LongAdder DECODE_COUNT = new LongAdder();
 
   private final BatchHeader header;
   private final ChunkLayout layout;
@@ -214,8 +217,14 @@ public final class Chunk {
         : new long[0];
   }
 
+  /** Returns how many chunks this process has decoded: a cost that does not depend on timing. */
+  public static long getDecodeCount() {
+    return DECODE_COUNT.sum();
+  }
+
   /** Decompresses the chunk. Call it once. */
   public List<Section> decodeSections() {
+    DECODE_COUNT.increment();
     if (layout == ChunkLayout.INLINE) {
       return createSections(
           readInlineDirectory(),

@@ -26,8 +26,32 @@ public record Envelope(boolean isRelease, Batch batch) {
     return new Envelope(kind == 1, batch);
   }
 
+  /** Returns whether {@code batch} carries a batch that its sender only reports. */
+  public static boolean isReport(Batch batch) {
+    return batch.isEnvelope() && batch.body().getSize() > 0 && batch.body().read(0, 1)[0] == 0;
+  }
+
+  /**
+   * Returns the batch whose edits a site applies for {@code batch}: the released one, or itself.
+   */
+  public static Batch unwrapRelease(Batch batch) {
+    Envelope envelope =
+        batch.isEnvelope() && !MissedWriteNotice.isNotice(batch) ? decode(batch) : null;
+    return envelope != null && envelope.isRelease ? envelope.batch : batch;
+  }
+
   /** Returns the batch that follows {@code predecessor} in the chain of {@code siteId}. */
   public Batch encode(int siteId, ChainHead predecessor, int schemaVersion, long schemaHash) {
+    return encodeCarrier(
+        ByteSource.concatenate(new byte[] {(byte) (isRelease ? 1 : 0)}, batch.getEncoded()),
+        siteId,
+        predecessor,
+        schemaVersion,
+        schemaHash);
+  }
+
+  static Batch encodeCarrier(
+      ByteSource body, int siteId, ChainHead predecessor, int schemaVersion, long schemaHash) {
     long clock = predecessor.maxClock();
     BatchHeader header =
         new BatchHeader(
@@ -43,10 +67,9 @@ public record Envelope(boolean isRelease, Batch batch) {
             0,
             0,
             clock + 1,
-            clock + 1);
-    return Batch.decode(
-        ByteSource.concatenate(
-            header.encode(),
-            ByteSource.concatenate(new byte[] {(byte) (isRelease ? 1 : 0)}, batch.getEncoded())));
+            clock + 1,
+            SegmentLink.DETACHED,
+            null);
+    return Batch.decode(ByteSource.concatenate(header.encode(), body));
   }
 }

@@ -47,7 +47,7 @@ final class RequiredVersion {
     }
   }
 
-  private void requireVersion(int changeVersion) {
+  void requireVersion(int changeVersion) {
     if (changeVersion <= schemaVersion) {
       version = Math.max(version, changeVersion);
     }

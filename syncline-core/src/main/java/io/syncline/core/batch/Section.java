@@ -36,8 +36,8 @@ import java.util.function.Consumer;
  *
  * <p>An omitted time equals the previous one. A row's replaced time starts as {@link
  * ReplacedTime#NO_ROW} if it has an INSERT, and otherwise as the last one with site id 0. An UPDATE
- * whose cells name no replaced write can have the time of its row's INSERT there. Format version 1
- * has neither REPLACED_TIMES nor the {@code hasReplacedTime} bits.
+ * can have the time of its row's INSERT there, or the horizon that this time precedes. Format
+ * version 1 has neither REPLACED_TIMES nor the {@code hasReplacedTime} bits.
  */
 public final class Section {
   static final int KEY_LENGTHS = 0;
@@ -96,11 +96,11 @@ public final class Section {
   }
 
   /**
-   * Like {@link #forEachRow}, but the {@code insertReplacedTime} of a row without an INSERT can be
-   * the time of the INSERT that its author saw. Such a row must not be merged.
+   * Like {@link #readRows}, but the {@code insertReplacedTime} of an UPDATE can describe the INSERT
+   * that its author saw. It must not enter a row clock.
    */
-  public void forEachRowWithSeenInsert(Consumer<RowState> consumer) {
-    new RowReader(/* keepsSeenInserts= */ true).forEachRemaining(consumer);
+  public Iterator<RowState> readRowsWithSeenInserts() {
+    return new RowReader(/* keepsSeenInserts= */ true);
   }
 
   /** Returns the least key of a section that has rows. */
@@ -116,7 +116,7 @@ public final class Section {
       return List.of(this);
     }
     List<Section> sections = new ArrayList<>();
-    for (Iterator<RowState> rows = readRows(); rows.hasNext(); ) {
+    for (Iterator<RowState> rows = readRowsWithSeenInserts(); rows.hasNext(); ) {
       ByteWriter writer = new ByteWriter();
       SectionWriter.createInline(timestamps, writer).writeRow(rows.next());
       sections.add(
@@ -140,11 +140,10 @@ public final class Section {
       sources[0].copySizedBytesTo(writer);
       return;
     }
-    ByteWriter indexes = new ByteWriter();
-    timestamps.selectTimestamps(openStream(TIMESTAMPS), indexes).pack(writer);
+    timestamps.packSelection(openStream(TIMESTAMPS), writer);
     for (int index = 0; index < sources.length; index++) {
       if (index == TIMESTAMPS) {
-        writer.writeSizedBytes(indexes);
+        writer.writeVarint(0);
       } else {
         sources[index].copySizedBytesTo(writer);
       }

@@ -54,7 +54,9 @@ final class SectionWriter {
     boolean hasReplacedTime =
         insertTime != null
             ? !row.insertReplacedTime().equals(replacedTime)
-            : row.insertReplacedTime().clock() != 0 && row.insertReplacedTime().siteId() != 0;
+            : ReplacedTime.hasHorizon(row.insertReplacedTime())
+                || (row.insertReplacedTime().clock() != 0
+                    && row.insertReplacedTime().siteId() != 0);
     streams[STRUCTURE].writeVarint(
         row.cells().size() << 3
             | (hasReplacedTime ? 4 : 0)

@@ -29,6 +29,8 @@ final class TimestampDictionary {
   /** One per clock, or a single one for all. */
   private final int[] siteIds;
 
+  private boolean isSequential;
+
   private TimestampDictionary(int count, boolean hasSiteIds) {
     this(new long[count], new int[hasSiteIds ? count : 1]);
   }
@@ -150,51 +152,47 @@ final class TimestampDictionary {
     return new Timestamp(clocks[index], getSiteId(index));
   }
 
-  /**
-   * Returns a dictionary with only the timestamps that {@code indexes} refers to, in that order,
-   * and writes the equivalent indexes into {@code newIndexes}.
-   */
-  TimestampDictionary selectTimestamps(ByteReader indexes, ByteWriter newIndexes) {
-    TimestampDictionary selected =
-        new TimestampDictionary(1 + indexes.getRemaining() / getIndexByteCount(), hasSiteIds());
-    selected.setTimestamp(0, clocks[0], getSiteId(0));
-    int index = 0;
-    for (int newIndex = 1; newIndex < selected.clocks.length; newIndex++) {
+  /** Like {@link #pack}, for the first timestamp and then those that {@code indexes} refers to. */
+  void packSelection(ByteReader indexes, ByteWriter writer) {
+    int indexCount = indexes.getRemaining() / getIndexByteCount();
+    writer.writeVarint((1 + indexCount) << 1 | (hasSiteIds() ? 1 : 0));
+    writer.writeVarint(siteIds[0]);
+    writer.writeFixed(clocks[0], Long.BYTES);
+    for (int count = 0, index = 0; count < indexCount; count++) {
       index = readIndex(index, indexes);
-      selected.setTimestamp(newIndex, clocks[index], getSiteId(index));
-      newIndexes.writeFixed(1, selected.getIndexByteCount());
+      if (hasSiteIds()) {
+        writer.writeVarint(siteIds[index]);
+      }
+      writer.writeFixed(clocks[index], Long.BYTES);
     }
-    return selected;
   }
 
-  /** Appends the timestamps, which may be in any order, in a form that is kept only in memory. */
+  /** Appends the base of an inline chunk, in a form that is kept only in memory. */
   void pack(ByteWriter writer) {
-    writer.writeVarint(clocks.length << 1 | (hasSiteIds() ? 1 : 0));
-    for (int siteId : siteIds) {
-      writer.writeVarint(siteId);
-    }
-    long previousClock = 0;
-    for (long clock : clocks) {
-      writer.writeSignedVarint(clock - previousClock);
-      previousClock = clock;
-    }
+    packSelection(new ByteReader(new byte[0]), writer);
   }
 
+  /** The result has its timestamps in the order of their use, and so needs no indexes. */
   static TimestampDictionary unpack(ByteReader reader) {
     int countAndFlag = reader.readInt("timestampCount");
     TimestampDictionary dictionary =
         new TimestampDictionary(countAndFlag >> 1, (countAndFlag & 1) != 0);
-    Arrays.setAll(dictionary.siteIds, index -> reader.readInt("siteId"));
-    long clock = 0;
+    dictionary.isSequential = true;
     for (int index = 0; index < dictionary.clocks.length; index++) {
-      clock += reader.readSignedVarint();
-      dictionary.clocks[index] = clock;
+      if (index < dictionary.siteIds.length) {
+        dictionary.siteIds[index] = reader.readInt("siteId");
+      }
+      dictionary.clocks[index] = reader.readFixed(Long.BYTES);
     }
     return dictionary;
   }
 
   int readIndex(int previousIndex, ByteReader stream) {
-    return (previousIndex + (int) stream.readFixed(getIndexByteCount())) % clocks.length;
+    if (isSequential && previousIndex + 1 < clocks.length) {
+      return previousIndex + 1; // After the last one, the empty stream reports truncated data.
+    }
+    int index = previousIndex + (int) stream.readFixed(getIndexByteCount());
+    return index % clocks.length;
   }
 
   /** Writes the index of {@code timestamp} and returns it. */

@@ -1,5 +1,6 @@
 package io.syncline.core.clock;
 
+import io.syncline.core.time.Clock;
 import java.util.OptionalLong;
 
 /**
@@ -8,7 +9,8 @@ import java.util.OptionalLong;
  * @param sequence edits up to this outbox sequence precede the event
  * @param offsetMillis for a check, the site's clock minus the depot's; otherwise 0
  */
-public record ClockEvent(long sequence, Kind kind, ClockSample sample, long offsetMillis) {
+public record ClockEvent(
+    long sequence, Kind kind, ClockSample sample, long offsetMillis, MachineState machine) {
   /** The sources of evidence. The names are stored. */
   public enum Kind {
     /** The sample alone. */
@@ -35,9 +37,49 @@ public record ClockEvent(long sequence, Kind kind, ClockSample sample, long offs
     }
   }
 
+  public ClockEvent(long sequence, Kind kind, ClockSample sample, long offsetMillis) {
+    this(sequence, kind, sample, offsetMillis, MachineState.UNKNOWN);
+  }
+
+  public ClockEvent withSequence(long newSequence) {
+    return new ClockEvent(newSequence, kind, sample, offsetMillis, machine);
+  }
+
+  ClockEvent withResult(Kind newKind, long newOffsetMillis) {
+    return new ClockEvent(sequence, newKind, sample, newOffsetMillis, machine);
+  }
+
+  /** Returns the sleep until {@code later}, which is of the same boot. */
+  public long measureSleep(ClockEvent later) {
+    return later.machine.sleepMillis() - machine.sleepMillis();
+  }
+
+  /**
+   * Returns how far slewing has moved the clock until {@code later}, or 0 if that is unknown or
+   * only compensates drift. A passed check without a measurement counts from the boot.
+   */
+  public long measureSlew(ClockEvent later) {
+    OptionalLong startMillis = machine.slewMillis();
+    if (later.machine.slewMillis().isEmpty()
+        || (startMillis.isEmpty() && kind != Kind.ACCEPTANCE)
+        || sample.uptime().originId() != later.sample.uptime().originId()) {
+      return 0;
+    }
+    long slewMillis = later.machine.slewMillis().getAsLong() - startMillis.orElse(0);
+    long elapsedMillis =
+        later.sample.uptime().millis() - (startMillis.isPresent() ? sample.uptime().millis() : 0);
+    return ClockSample.isDrift(slewMillis, elapsedMillis) ? 0 : slewMillis;
+  }
+
   /** Returns the offset that this check implies at {@code later}, if the uptime connects them. */
   public OptionalLong predictOffset(ClockSample later) {
     return sample.measureStep(later).stream().map(step -> offsetMillis + step).findFirst();
+  }
+
+  /** Returns whether the uptime connects this check to {@code later}, and shows a right clock. */
+  public boolean predictsNoError(ClockSample later) {
+    return predictOffset(later).stream()
+        .anyMatch(millis -> Math.abs(millis) <= Clock.MAX_SKEW_MILLIS);
   }
 
   /** Returns the depot's time at a check. */
@@ -48,6 +90,11 @@ public record ClockEvent(long sequence, Kind kind, ClockSample sample, long offs
   /** Returns the error that a check attributes to the clock. An accepted clock counts as right. */
   long getErrorMillis() {
     return isRefusal() ? offsetMillis : 0;
+  }
+
+  /** Returns whether this is an acceptance, or a refusal that counts. */
+  boolean isCheck() {
+    return kind == Kind.ACCEPTANCE || isRefusal();
   }
 
   /** Returns whether this is a refusal that counts as a measurement of the clock's error. */

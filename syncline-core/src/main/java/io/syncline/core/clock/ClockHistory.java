@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Infers the wall clock's error at each unsealed edit. It collects the readings of the clock,
- * discards the refusals that a later check disproves, and has {@link StepSolver} explain the
- * readings between each two remaining checks.
+ * discards the refusals that a later check disproves, and has {@link AnchorSolver} date the edits
+ * between each two remaining checks.
  */
 public final class ClockHistory {
   /** 2020-01-01. It replaces the first check for a site that has had none. */
@@ -40,10 +40,33 @@ public final class ClockHistory {
             ? OptionalLong.empty()
             : spans.get(spans.size() - 1).end.sample().measureStep(event.sample());
     spans.add(new Span(gaps, confirmByUptime(event), stepMillis));
+    if (spans.get(spans.size() - 1).end.isRefusal() && canHaveResumedFast(event)) {
+      markFirstSleep(event.offsetMillis());
+    }
     lastAcceptance = event.kind() == Kind.ACCEPTANCE ? event : lastAcceptance;
     gaps = new ArrayList<>();
     previousWallMillis = event.sample().wallMillis();
     isAfterEvent = true;
+  }
+
+  /** Returns whether the uptime shows no error at {@code refusal}, but a sleep can contain it. */
+  private boolean canHaveResumedFast(ClockEvent refusal) {
+    return lastAcceptance != null
+        && lastAcceptance.predictsNoError(refusal.sample())
+        && MachineState.canGainInSleep(
+            refusal.offsetMillis(), lastAcceptance.measureSleep(refusal));
+  }
+
+  /** Marks the first sleep since the passed check that can contain {@code errorMillis}. */
+  private void markFirstSleep(long errorMillis) {
+    int firstIndex = -1;
+    for (int index = spans.size() - 1; spans.get(index).end.kind() != Kind.ACCEPTANCE; index--) {
+      long sleepMillis = spans.get(index - 1).end.measureSleep(spans.get(index).end);
+      firstIndex = MachineState.canGainInSleep(errorMillis, sleepMillis) ? index : firstIndex;
+    }
+    if (firstIndex >= 0 && spans.get(firstIndex).hasAgreeingAnchors()) {
+      spans.get(firstIndex).canHaveResumedFast = true;
+    }
   }
 
   /**
@@ -55,7 +78,8 @@ public final class ClockHistory {
       return event;
     }
     OptionalLong predictedMillis = lastAcceptance.predictOffset(event.sample());
-    if (predictedMillis.isEmpty() && !isDatedAfter(lastAcceptance, event)) {
+    if ((predictedMillis.isEmpty() || canHaveResumedFast(event))
+        && !isDatedAfter(lastAcceptance, event)) {
       return event;
     }
     boolean isConfirmed =
@@ -80,15 +104,18 @@ public final class ClockHistory {
     int startIndex = 0;
     for (int index = 0; index < spans.size(); index++) {
       if (index == spans.size() - 1 || isValidCheck(index, previousCheck)) {
-        long errorMillis = previousCheck == null ? 0 : previousCheck.getErrorMillis();
-        List<Span> interval = spans.subList(startIndex, index + 1);
-        List<ClockCorrection> intervalCorrections =
-            SlewSolver.isSlewedInterval(interval, errorMillis)
-                ? SlewSolver.computeCorrections(interval, errorMillis)
-                : new StepSolver(interval, errorMillis).computeCorrections();
-        intervalCorrections.forEach(
-            item -> corrections.addRange(item.lastSequence(), item.errorMillis()));
-        previousCheck = spans.get(index).end;
+        List<Span> checked = spans.subList(startIndex, index + 1);
+        if (spans.get(index).end.isRefusal()) {
+          checked = checked.stream().map(Span::ignoreWrongUptime).toList();
+        }
+        for (List<Span> interval :
+            previousCheck == null
+                ? List.of(checked)
+                : DerivedChecks.splitInterval(previousCheck, checked)) {
+          corrections.addRanges(
+              new AnchorSolver(interval, previousCheck).computeCorrections(), Long.MAX_VALUE);
+          previousCheck = interval.get(interval.size() - 1).end;
+        }
         startIndex = index + 1;
       }
     }
@@ -114,7 +141,8 @@ public final class ClockHistory {
       if (span.end.kind() == Kind.ACCEPTANCE) {
         long changeMillis = Math.abs(check.offsetMillis() - span.end.offsetMillis());
         boolean isUnmoved =
-            stepMillis <= Math.min(MAX_SKEW_MILLIS, changeMillis / 2)
+            stepMillis + Math.abs(check.measureSlew(span.end))
+                    <= Math.min(MAX_SKEW_MILLIS, changeMillis / 2)
                 && (isMeasured || (previousCheck != null && isDatedAfter(previousCheck, check)));
         return (!isUnmoved || isSlewed(previousCheck, check, span.end))
             && !isDatedAfter(check, span.end);

@@ -9,6 +9,12 @@ public record ClockSample(long wallMillis, Uptime uptime) {
   /** Smaller differences between the two clocks are scheduling noise. */
   public static final long MIN_STEP_MILLIS = 1_000;
 
+  /**
+   * An edit needs no anchor of its own within this time after a stored one, because no error that
+   * is corrected can begin in so short a time.
+   */
+  public static final long ANCHOR_INTERVAL_MILLIS = 60_000;
+
   /** The rates of the two clocks differ by at most one part in this many. */
   private static final long DRIFT_DIVISOR = 10_000;
 
@@ -21,6 +27,10 @@ public record ClockSample(long wallMillis, Uptime uptime) {
    */
   public static boolean canSlew(long changeMillis, long elapsedMillis) {
     return Math.abs(changeMillis) <= elapsedMillis / SLEW_DIVISOR;
+  }
+
+  static boolean isDrift(long differenceMillis, long elapsedMillis) {
+    return Math.abs(differenceMillis) < MIN_STEP_MILLIS + elapsedMillis / DRIFT_DIVISOR;
   }
 
   public static ClockSample read(Clock clock) {
@@ -38,7 +48,7 @@ public record ClockSample(long wallMillis, Uptime uptime) {
     long stepMillis = later.wallMillis - wallMillis - elapsedMillis;
     if (elapsedMillis <= -MIN_STEP_MILLIS) {
       return OptionalLong.empty();
-    } else if (Math.abs(stepMillis) < MIN_STEP_MILLIS + elapsedMillis / DRIFT_DIVISOR) {
+    } else if (isDrift(stepMillis, elapsedMillis)) {
       return OptionalLong.of(0);
     }
     return uptime.originId() == later.uptime.originId()

@@ -6,20 +6,29 @@ import java.util.OptionalLong;
 /** The gaps between two consecutive clock events, whose uptimes may bound the sum of the steps. */
 final class Span {
   final List<Gap> gaps;
-  final ClockEvent end;
   final boolean isMeasured;
 
   /** The total size of the steps that the readings show, before any inference. */
   final long observedStepMillis;
 
+  /** The sum of the steps and of the pauses that the uptime omits, or 0 if unmeasured. */
+  final long netStepMillis;
+
   /** In a measured span: how far the wall clock outran the uptime, by forward steps or pauses. */
   private final long excessMillis;
+
+  /** Whether a refused error can have begun in a sleep in this span, although the anchors agree. */
+  boolean canHaveResumedFast;
+
+  /** {@link DerivedChecks} can replace a reading by a check. */
+  ClockEvent end;
 
   /** Takes {@link ClockSample#measureStep} of the two events. {@code gaps} is not empty. */
   Span(List<Gap> gaps, ClockEvent end, OptionalLong netStepMillis) {
     this.gaps = gaps;
     this.end = end;
     isMeasured = netStepMillis.isPresent();
+    this.netStepMillis = netStepMillis.orElse(0);
     long regressionMillis = gaps.stream().mapToLong(gap -> gap.backwardStepMillis).sum();
     long unexplainedMillis = isMeasured ? netStepMillis.getAsLong() + regressionMillis : 0;
     excessMillis = Math.max(0, unexplainedMillis);
@@ -29,6 +38,36 @@ final class Span {
       stepGap.backwardStepMillis += Math.max(0, -unexplainedMillis);
       stepGap.isMeasured = true;
     }
+  }
+
+  /** Returns whether the wall clock and the uptime advanced equally, and no edit shows a step. */
+  boolean hasAgreeingAnchors() {
+    return isMeasured && observedStepMillis < ClockSample.MIN_STEP_MILLIS;
+  }
+
+  /**
+   * Returns how many leading gaps follow edits that agree with the anchor that starts this span.
+   */
+  int countAnchoredGaps() {
+    int count = 0;
+    for (long elapsedMillis = 0; count < gaps.size(); ) {
+      long gapMillis = gaps.get(count++).wallMillis;
+      elapsedMillis += gapMillis;
+      if (!hasAgreeingAnchors()
+          && (gapMillis < 0 || elapsedMillis > ClockSample.ANCHOR_INTERVAL_MILLIS)) {
+        break;
+      }
+    }
+    return count;
+  }
+
+  /** Returns the span for the solvers, to which a wrongly measured sleep is like a reboot. */
+  Span ignoreWrongUptime() {
+    return canHaveResumedFast ? new Span(gaps, end, OptionalLong.empty()) : this;
+  }
+
+  long getWallMillis() {
+    return gaps.stream().mapToLong(gap -> gap.wallMillis).sum();
   }
 
   Gap getLastGap() {

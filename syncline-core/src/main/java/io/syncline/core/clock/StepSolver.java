@@ -49,7 +49,7 @@ final class StepSolver {
    */
   List<ClockCorrection> computeCorrections() {
     ClockEvent end = spans.get(spans.size() - 1).end;
-    boolean isChecked = end.kind() == ClockEvent.Kind.ACCEPTANCE || end.isRefusal();
+    boolean isChecked = end.isCheck();
     long backwardMillis = gaps.stream().mapToLong(gap -> gap.backwardStepMillis).sum();
     long endErrorMillis = isChecked ? end.getErrorMillis() : assumeEndError(backwardMillis);
     unassignedMillis = endErrorMillis - startErrorMillis + backwardMillis;

@@ -101,6 +101,17 @@ public final class ByteReader {
     position += length;
   }
 
+  /** Returns the bytes before the next zero byte, and consumes that byte too. */
+  public byte[] readTerminatedBytes() {
+    int end = position;
+    while (end < limit && buffer[end] != 0) {
+      end++;
+    }
+    byte[] bytes = readBytes(end - position);
+    skipBytes(1);
+    return bytes;
+  }
+
   public byte[] readSizedBytes() {
     return readBytes(readInt("length"));
   }

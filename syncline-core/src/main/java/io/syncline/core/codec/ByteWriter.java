@@ -23,11 +23,14 @@ public final class ByteWriter {
   /** Writes an unsigned LEB128 integer. */
   public void writeVarint(long value) {
     reserve(10);
+    byte[] target = buffer;
+    int offset = size;
     while ((value & ~0x7FL) != 0) {
-      buffer[size++] = (byte) (value | 0x80);
+      target[offset++] = (byte) (value | 0x80);
       value >>>= 7;
     }
-    buffer[size++] = (byte) value;
+    target[offset] = (byte) value;
+    size = offset + 1;
   }
 
   /** Writes a zigzag-encoded varint. */
@@ -70,13 +73,23 @@ public final class ByteWriter {
     return new ByteReader(buffer, offset, offset + length);
   }
 
+  /** Returns the array that starts with the written bytes, valid until the next write. */
+  public byte[] getBuffer() {
+    return buffer;
+  }
+
   public byte[] toByteArray() {
     return Arrays.copyOf(buffer, size);
   }
 
   private void reserve(int byteCount) {
     if (byteCount > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+      growBuffer(byteCount);
     }
+  }
+
+  /** Separate from {@link #reserve}, so that the JVM's quick compiler inlines the check. */
+  private void growBuffer(int byteCount) {
+    buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
   }
 }

@@ -6,6 +6,7 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.WeakInterner;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -20,8 +21,17 @@ public final class Migration {
   /** The author of every {@link ResidualBatch}. No site is enrolled with this id. */
   public static final int RESIDUAL_SITE_ID = Timestamp.MAX_SITE_ID;
 
+  /** No site is enrolled with this or a greater id. It is the id of each shadow replica. */
+  public static final int MIN_RESERVED_SITE_ID = RESIDUAL_SITE_ID - 255;
+
+  /** The latest version of the encoding. */
+  public static final int FORMAT_VERSION = 4;
+
   /** The limit on {@link #encode}. */
   public static final int MAX_ENCODED_BYTES = 1 << 20;
+
+  /** How long after its creation headquarters corrects the late edits of a migration. */
+  public static final Duration CORRECTION_PERIOD = Duration.ofDays(90);
 
   /** Each connection of a process reads every version. */
   private static final WeakInterner<Hash, Migration> DECODED_MIGRATIONS =
@@ -80,7 +90,33 @@ public final class Migration {
 
   /** Returns the site to name to users as the author of a write of {@code siteId}. */
   public static int getReportedSiteId(int siteId) {
-    return siteId == RESIDUAL_SITE_ID ? AUTHOR_SITE_ID : siteId;
+    return isReservedSiteId(siteId) ? AUTHOR_SITE_ID : siteId;
+  }
+
+  /** Returns whether {@code siteId} stands for the rows or the corrections of migrations. */
+  public static boolean isReservedSiteId(int siteId) {
+    return siteId >= MIN_RESERVED_SITE_ID;
+  }
+
+  /**
+   * Returns the author of this migration's corrections. Each version has its own, because the
+   * clocks of one author's chain must increase.
+   */
+  public int getCorrectionSiteId() {
+    return MIN_RESERVED_SITE_ID + 1 + getVersion() % (RESIDUAL_SITE_ID - MIN_RESERVED_SITE_ID - 1);
+  }
+
+  /** Returns whether headquarters corrects the late edits that it gets at {@code epochMillis}. */
+  public boolean isCorrectedAt(long epochMillis) {
+    return residualEffects.isCorrectable()
+        && epochMillis - header.createdAtMillis() < CORRECTION_PERIOD.toMillis();
+  }
+
+  /**
+   * Returns whether the file declares that an application of an older version works on this one.
+   */
+  public boolean admitsApplication(int applicationVersion) {
+    return header.compatibleVersion() > 0 && header.compatibleVersion() <= applicationVersion;
   }
 
   public int getVersion() {
@@ -145,7 +181,19 @@ public final class Migration {
    * @param isAdopted whether the version came from an existing database and not from a file
    * @param sourceHash identifies the file's statements, ignoring comments and whitespace
    * @param previousHash the preceding version's hash; zero for version 1
+   * @param compatibleVersion the oldest pin that does not keep a site from this version, or 0 for
+   *     none
    */
   public record Header(
-      String name, long createdAtMillis, boolean isAdopted, Hash sourceHash, Hash previousHash) {}
+      String name,
+      long createdAtMillis,
+      boolean isAdopted,
+      Hash sourceHash,
+      Hash previousHash,
+      int compatibleVersion) {
+    public Header(
+        String name, long createdAtMillis, boolean isAdopted, Hash sourceHash, Hash previousHash) {
+      this(name, createdAtMillis, isAdopted, sourceHash, previousHash, 0);
+    }
+  }
 }

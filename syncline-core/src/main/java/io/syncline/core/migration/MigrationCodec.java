@@ -1,5 +1,6 @@
 package io.syncline.core.migration;
 
+import static io.syncline.core.migration.Migration.FORMAT_VERSION;
 import static io.syncline.core.schema.FieldCodec.readFlag;
 import static io.syncline.core.schema.FieldCodec.readList;
 import static io.syncline.core.schema.FieldCodec.readText;
@@ -30,20 +31,22 @@ import java.util.TreeSet;
 /**
  * The byte format of a migration; see also {@code FieldCodec} and {@link CatalogCodec}. Format
  * version 1 has statement texts for steps, and ends after the catalog. Version 2 has no batches and
- * no isTrailing.
+ * no isTrailing. Version 3 has no recipe blocks and omits an empty list of key states; it is still
+ * written for a migration that needs nothing of version 4, so that release 0.3.0 can read it.
  *
  * <pre>
  * migration  formatVersion, name, createdAtMillis, isAdopted, sourceHash[16], previousHash[16],
  *            list of step, catalog, list of table use, clock, list of (siteId, appliedClock),
- *            list of batch, list of key state (omitted if empty)
+ *            list of batch, list of key state, list of recipe block hash[16],
+ *            if partitioned a list of (partitionId, list of (siteId, appliedClock)),
+ *            compatibleVersion unless it is 0
  * step       id of the redefined table or 0, sql, isTrailing
  * table use  tableId, list of column id, list of key, hasUnlistedKeys
  * batch      tableId, batch header, hash[16], bodyByteCount, list of block hash[16]
- * key state  tableId, isCleared, counter, isCounterLowered
+ * key state  tableId, an unused flag, counter, isCounterLowered
  * </pre>
  */
 final class MigrationCodec {
-  private static final int FORMAT_VERSION = 3;
 
   private MigrationCodec() {}
 
@@ -53,15 +56,34 @@ final class MigrationCodec {
       Catalog catalog,
       ResidualEffects effects) {
     ByteWriter writer = new ByteWriter();
-    writer.writeVarint(FORMAT_VERSION);
+    boolean needsVersion4 =
+        effects.isCorrectable()
+            || catalog.isPartitioned()
+            || header.compatibleVersion() > 0
+            || catalog.getTables().stream()
+                .anyMatch(table -> !table.getConsumedColumnIds().isEmpty());
+    int formatVersion = needsVersion4 ? 4 : 3;
+    writer.writeVarint(formatVersion);
     writeText(writer, header.name());
     writer.writeVarint(header.createdAtMillis());
     writeFlag(writer, header.isAdopted());
     writer.writeBytes(header.sourceHash().toBytes());
     writer.writeBytes(header.previousHash().toBytes());
     writeList(writer, steps, MigrationCodec::writeStep);
-    CatalogCodec.writeCatalog(writer, catalog);
-    writeResidualEffects(writer, effects);
+    new CatalogCodec(formatVersion).writeCatalog(writer, catalog);
+    writeResidualEffects(writer, effects, formatVersion);
+    if (catalog.isPartitioned()) {
+      writeList(
+          writer,
+          new TreeMap<>(effects.partitionClocks()).entrySet(),
+          (output, entry) -> {
+            output.writeVarint(entry.getKey());
+            writeClocks(output, entry.getValue());
+          });
+    }
+    if (header.compatibleVersion() > 0) {
+      writer.writeVarint(header.compatibleVersion());
+    }
     return writer.toByteArray();
   }
 
@@ -74,13 +96,11 @@ final class MigrationCodec {
               "migration formatVersion=%d is not supported (expected 1 to %d); upgrade Syncline",
               formatVersion, FORMAT_VERSION));
     }
-    Migration.Header header =
-        new Migration.Header(
-            readText(reader),
-            reader.readVarint(),
-            readFlag(reader, "isAdopted"),
-            Hash.read(reader),
-            Hash.read(reader));
+    String name = readText(reader);
+    long createdAtMillis = reader.readVarint();
+    boolean isAdopted = readFlag(reader, "isAdopted");
+    Hash sourceHash = Hash.read(reader);
+    Hash previousHash = Hash.read(reader);
     List<MigrationStep> steps =
         readList(
             reader,
@@ -90,7 +110,16 @@ final class MigrationCodec {
                     : readStep(input, formatVersion));
     Catalog catalog = new CatalogCodec(formatVersion).readCatalog(reader);
     ResidualEffects effects =
-        formatVersion == 1 ? ResidualEffects.NONE : readResidualEffects(reader, formatVersion);
+        formatVersion == 1
+            ? ResidualEffects.NONE
+            : readResidualEffects(reader, formatVersion, catalog.isPartitioned());
+    int compatibleVersion =
+        formatVersion >= 4 && reader.hasRemaining() && reader.peekByte() != 0
+            ? reader.readInt("compatibleVersion")
+            : 0;
+    Migration.Header header =
+        new Migration.Header(
+            name, createdAtMillis, isAdopted, sourceHash, previousHash, compatibleVersion);
     if (reader.hasRemaining()) {
       throw new MalformedDataException(reader.getRemaining() + " bytes follow the migration");
     }
@@ -112,53 +141,82 @@ final class MigrationCodec {
     return tableId == 0 ? new ExecuteSql(sql) : new RedefineTable(tableId, sql);
   }
 
-  private static void writeResidualEffects(ByteWriter writer, ResidualEffects effects) {
+  private static void writeResidualEffects(
+      ByteWriter writer, ResidualEffects effects, int formatVersion) {
     writeList(writer, effects.tables(), MigrationCodec::writeTableUse);
     writer.writeVarint(effects.clock());
-    writeList(
-        writer,
-        new TreeMap<>(effects.appliedClocks()).entrySet(),
-        (output, entry) -> {
-          output.writeVarint(entry.getKey());
-          output.writeVarint(entry.getValue());
-        });
+    writeClocks(writer, effects.appliedClocks());
     writeList(writer, effects.batches(), MigrationCodec::writeBatch);
-    if (!effects.keyStates().isEmpty()) {
+    if (formatVersion >= 4 || !effects.keyStates().isEmpty()) {
       writeList(writer, effects.keyStates(), MigrationCodec::writeKeyState);
+    }
+    if (formatVersion >= 4) {
+      writeList(
+          writer, effects.recipeBlockHashes(), (output, hash) -> output.writeBytes(hash.toBytes()));
     }
   }
 
-  private static ResidualEffects readResidualEffects(ByteReader reader, int formatVersion) {
+  private static ResidualEffects readResidualEffects(
+      ByteReader reader, int formatVersion, boolean isPartitioned) {
     List<TableUse> tables = readList(reader, MigrationCodec::readTableUse);
     long clock = reader.readVarint();
-    Map<Integer, Long> appliedClocks = new TreeMap<>();
-    readList(reader, input -> Map.entry(input.readInt("siteId"), input.readVarint()))
-        .forEach(entry -> appliedClocks.put(entry.getKey(), entry.getValue()));
+    Map<Integer, Long> appliedClocks = readClocks(reader);
     List<ResidualBatch> batches =
         formatVersion == 2 ? List.of() : readList(reader, MigrationCodec::readBatch);
     List<KeyState> keyStates = List.of();
-    if (formatVersion >= 3 && reader.hasRemaining()) {
+    List<Hash> recipeBlockHashes = List.of();
+    if (formatVersion >= 4) {
+      keyStates = readList(reader, MigrationCodec::readKeyState);
+      recipeBlockHashes = readList(reader, Hash::read);
+    } else if (formatVersion == 3 && reader.hasRemaining()) {
       keyStates = readList(reader, MigrationCodec::readKeyState);
       if (keyStates.isEmpty()) {
         throw new MalformedDataException("an empty list of key states follows the migration");
       }
     }
-    return new ResidualEffects(tables, clock, Map.copyOf(appliedClocks), batches, keyStates);
+    Map<Integer, Map<Integer, Long>> partitionClocks = new TreeMap<>();
+    if (isPartitioned) {
+      readList(reader, input -> Map.entry(input.readInt("partitionId"), readClocks(input)))
+          .forEach(entry -> partitionClocks.put(entry.getKey(), entry.getValue()));
+    }
+    return new ResidualEffects(
+        tables,
+        clock,
+        appliedClocks,
+        batches,
+        keyStates,
+        recipeBlockHashes,
+        Map.copyOf(partitionClocks));
+  }
+
+  private static void writeClocks(ByteWriter writer, Map<Integer, Long> clocksBySiteId) {
+    writeList(
+        writer,
+        new TreeMap<>(clocksBySiteId).entrySet(),
+        (output, entry) -> {
+          output.writeVarint(entry.getKey());
+          output.writeVarint(entry.getValue());
+        });
+  }
+
+  private static Map<Integer, Long> readClocks(ByteReader reader) {
+    Map<Integer, Long> clocks = new TreeMap<>();
+    readList(reader, input -> Map.entry(input.readInt("siteId"), input.readVarint()))
+        .forEach(entry -> clocks.put(entry.getKey(), entry.getValue()));
+    return Map.copyOf(clocks);
   }
 
   private static void writeKeyState(ByteWriter writer, KeyState state) {
     writer.writeVarint(state.tableId());
-    writeFlag(writer, state.isCleared());
+    writeFlag(writer, false);
     writer.writeVarint(state.counter());
     writeFlag(writer, state.isCounterLowered());
   }
 
   private static KeyState readKeyState(ByteReader reader) {
-    return new KeyState(
-        reader.readInt("tableId"),
-        readFlag(reader, "isCleared"),
-        reader.readVarint(),
-        readFlag(reader, "isCounterLowered"));
+    int tableId = reader.readInt("tableId");
+    readFlag(reader, "unused");
+    return new KeyState(tableId, reader.readVarint(), readFlag(reader, "isCounterLowered"));
   }
 
   private static void writeBatch(ByteWriter writer, ResidualBatch batch) {

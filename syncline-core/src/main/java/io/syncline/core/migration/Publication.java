@@ -45,11 +45,6 @@ public final class Publication {
         new ByteReader(list), reader -> Migration.decode(reader.readSizedBytes()));
   }
 
-  /** Returns the format version of the migrations in {@code encoded}, which one release wrote. */
-  public static int readFormatVersion(byte[] encoded) {
-    return encoded[0] != LIST_TAG ? encoded[0] : decodeMigrations(encoded).get(0).encode()[0];
-  }
-
   public List<Migration> getMigrations() {
     return migrations;
   }

@@ -22,6 +22,10 @@ public record ResidualBatch(
   /** The size of every block but the last. */
   public static final int BLOCK_BYTES = 128 << 10;
 
+  public int getPartitionId() {
+    return header.getPartitionId();
+  }
+
   public ChainHead toChainHead() {
     return new ChainHead(header.sequence(), hash, header.maxClock());
   }

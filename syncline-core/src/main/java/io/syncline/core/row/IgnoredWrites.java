@@ -49,6 +49,7 @@ public final class IgnoredWrites {
    */
   public boolean isIgnored(RowState row, Cell write) {
     if (!lineage.isSource(write.columnId())
+        || table.isConsumed(write.columnId())
         || write.value() == null
         || write.timestamp().clock() == 0
         || !row.isVisible()) {

@@ -2,6 +2,7 @@ package io.syncline.core.row;
 
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * The special values of a {@code replacedTime}, which is otherwise the timestamp of the value that
@@ -27,6 +28,12 @@ public final class ReplacedTime {
 
   private static final int AGE_INDEXES_PER_DOUBLING = 4;
   private static final long AGE_UNIT_MILLIS = Duration.ofMinutes(20).toMillis();
+
+  /** By age index. A merge reads one for each update of a collected value. */
+  private static final long[] AGE_MILLIS =
+      IntStream.rangeClosed(0, COMPLETENESS_FACTOR / 2)
+          .mapToLong(ReplacedTime::computeAgeMillis)
+          .toArray();
 
   private ReplacedTime() {}
 
@@ -90,6 +97,10 @@ public final class ReplacedTime {
   }
 
   private static long toAgeMillis(int ageIndex) {
+    return ageIndex < AGE_MILLIS.length ? AGE_MILLIS[ageIndex] : computeAgeMillis(ageIndex);
+  }
+
+  private static long computeAgeMillis(int ageIndex) {
     return (long)
         (AGE_UNIT_MILLIS * (StrictMath.pow(2, ageIndex / (double) AGE_INDEXES_PER_DOUBLING) - 1));
   }

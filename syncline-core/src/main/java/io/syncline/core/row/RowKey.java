@@ -61,6 +61,13 @@ public final class RowKey implements Comparable<RowKey> {
     return new RowKey(writer.toByteArray());
   }
 
+  /** Returns the prefix of the keys whose first column has {@code value} and binary collation. */
+  public static RowKey ofFirstComponent(Value value) {
+    ByteWriter writer = new ByteWriter();
+    writeComponent(writer, value, Collation.BINARY);
+    return new RowKey(writer.toByteArray());
+  }
+
   /** Returns a non-canonical key with the values that {@code table} stores. */
   public RowKey toStoredKey(Table table) {
     if (!table.hasChangedKey()) {
@@ -76,6 +83,11 @@ public final class RowKey implements Comparable<RowKey> {
   /** Returns the encoding. Callers must not modify it. */
   public byte[] getBytes() {
     return bytes;
+  }
+
+  /** Returns a signed number that never decreases with the key. */
+  public long getSortPrefix() {
+    return prefix ^ Long.MIN_VALUE;
   }
 
   /** Returns values that select the row. An ambiguous key may be stored with another spelling. */
@@ -150,13 +162,22 @@ public final class RowKey implements Comparable<RowKey> {
     } else if (tag != TEXT_TAG && tag != BLOB_TAG) {
       throw new MalformedDataException("unknown key tag=" + tag);
     }
-    byte[] content = new byte[reader.getRemaining()];
-    int length = 0;
-    for (int next = reader.readByte(); next != 0 || skipEscape(reader); next = reader.readByte()) {
-      content[length++] = (byte) next;
-    }
-    content = Arrays.copyOf(content, length);
+    byte[] content = readEscapedBytes(reader);
     return tag == TEXT_TAG ? Value.ofText(content) : Value.ofBlob(content);
+  }
+
+  private static byte[] readEscapedBytes(ByteReader reader) {
+    byte[] firstPart = reader.readTerminatedBytes();
+    if (!skipEscape(reader)) {
+      return firstPart;
+    }
+    ByteWriter content = new ByteWriter();
+    content.writeBytes(firstPart);
+    do {
+      content.writeByte(0);
+      content.writeBytes(reader.readTerminatedBytes());
+    } while (skipEscape(reader));
+    return content.toByteArray();
   }
 
   /** Returns whether the component that starts with the byte {@code tag} is an integer. */

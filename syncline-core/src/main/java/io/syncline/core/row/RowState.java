@@ -94,13 +94,22 @@ public record RowState(
 
   /** Returns whether {@code siteId} wrote the INSERT, the DELETE or one of the cells. */
   public boolean hasAuthor(int siteId) {
+    return hasAuthorBetween(siteId, siteId);
+  }
+
+  /** Like {@link #hasAuthor}, for an inclusive range of site ids. */
+  public boolean hasAuthorBetween(int minSiteId, int maxSiteId) {
     for (int index = 0; index < cells.size(); index++) {
-      if (cells.get(index).timestamp().siteId() == siteId) {
+      if (isAuthorBetween(cells.get(index).timestamp(), minSiteId, maxSiteId)) {
         return true;
       }
     }
-    return (insertTime != null && insertTime.siteId() == siteId)
-        || (deleteTime != null && deleteTime.siteId() == siteId);
+    return isAuthorBetween(insertTime, minSiteId, maxSiteId)
+        || isAuthorBetween(deleteTime, minSiteId, maxSiteId);
+  }
+
+  private static boolean isAuthorBetween(@Nullable Timestamp time, int minSiteId, int maxSiteId) {
+    return time != null && time.siteId() >= minSiteId && time.siteId() <= maxSiteId;
   }
 
   /** Returns an estimate of the heap that this row and its values take. */

@@ -51,4 +51,9 @@ public record Timestamp(long clock, int siteId) implements Comparable<Timestamp>
   public int hashCode() {
     return 31 * Long.hashCode(clock) + siteId;
   }
+
+  /** Returns whether {@code recover} can have given this time to an edit whose own is collected. */
+  public boolean isRecoveryTime() {
+    return siteId == 0 && (clock & MAX_COUNTER) == MAX_COUNTER;
+  }
 }

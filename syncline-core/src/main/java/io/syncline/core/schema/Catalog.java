@@ -3,6 +3,7 @@ package io.syncline.core.schema;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class Catalog {
   private final Map<Integer, Table> tablesById = new HashMap<>();
   private final int userVersion;
   private final List<String> localObjectNames;
+  private final @Nullable String partitionColumnName;
 
   /** Creates a catalog without a user version or local objects. */
   public Catalog(int version, List<Table> tables) {
@@ -28,11 +30,48 @@ public final class Catalog {
 
   /** Creates a catalog from live and dropped {@code tables} in ascending id order. */
   public Catalog(int version, List<Table> tables, int userVersion, List<String> localObjectNames) {
+    this(version, tables, userVersion, localObjectNames, null);
+  }
+
+  private Catalog(
+      int version,
+      List<Table> tables,
+      int userVersion,
+      List<String> localObjectNames,
+      @Nullable String partitionColumnName) {
+    this.partitionColumnName = partitionColumnName;
     this.userVersion = userVersion;
     this.localObjectNames = List.copyOf(localObjectNames);
     this.version = version;
     this.tables = List.copyOf(tables);
     tables.forEach(table -> tablesById.put(table.getId(), table));
+  }
+
+  /**
+   * Returns the catalog of a partitioned fleet. {@code columnIds} has each partitioned table's id
+   * as a key.
+   */
+  public Catalog withPartitionColumns(String columnName, Map<Integer, Integer> columnIds) {
+    List<Table> partitionedTables = new ArrayList<>();
+    for (Table table : tables) {
+      Integer columnId = columnIds.get(table.getId());
+      partitionedTables.add(columnId == null ? table : table.withPartitionColumn(columnId));
+    }
+    return new Catalog(version, partitionedTables, userVersion, localObjectNames, columnName);
+  }
+
+  /** Returns the same schema as {@code newVersion}. */
+  public Catalog withVersion(int newVersion) {
+    return new Catalog(newVersion, tables, userVersion, localObjectNames, partitionColumnName);
+  }
+
+  /** Returns the name that makes a new table partitioned, or null in a fleet without partitions. */
+  public @Nullable String getPartitionColumnName() {
+    return partitionColumnName;
+  }
+
+  public boolean isPartitioned() {
+    return partitionColumnName != null;
   }
 
   public int getVersion() {

@@ -14,17 +14,22 @@ import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.value.Value.StorageClass;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 
 /**
  * The byte format of a migration's catalog. A droppedVersion of 0 means live. Format version 1
- * lacks the fields in brackets and braces, and version 2 those in braces.
+ * lacks the fields in brackets and braces, and version 2 those in braces. Version 4 adds the
+ * consumed column ids and the partitioning.
  *
  * <pre>
- * catalog     version, list of table, [userVersion (4 bytes), list of local object name]
+ * catalog     version, list of table, [userVersion (4 bytes), list of local object name],
+ *             0 | 1, partition column name, list of (tableId, partition column id)
  * table       id, name, list of column, list of key column id, createdVersion, droppedVersion,
- *             list of unique, {keyReuseVersion}
+ *             list of unique, {keyReuseVersion}, list of consumed column id
  * column      id, name, affinity, keyCollation, strictType (NULL: none), isNotNull, defaultValue,
  *             addedVersion, droppedVersion, [relaxedVersion, 0 | 1, derivation | 2, keyFormat]
  * keyFormat   prefix, minWidth, suffix
@@ -37,32 +42,69 @@ public final class CatalogCodec {
 
   private final boolean isVersion1;
   private final boolean hasKeyReuseVersion;
+  private final boolean hasConsumedColumns;
+  private final boolean hasPartitioning;
 
   public CatalogCodec(int formatVersion) {
     isVersion1 = formatVersion == 1;
     hasKeyReuseVersion = formatVersion >= 3;
+    hasConsumedColumns = formatVersion >= 4;
+    hasPartitioning = formatVersion >= 4;
   }
 
-  public static void writeCatalog(ByteWriter writer, Catalog catalog) {
+  public void writeCatalog(ByteWriter writer, Catalog catalog) {
     writer.writeVarint(catalog.getVersion());
-    writeList(writer, catalog.getTables(), CatalogCodec::writeTable);
+    writeList(writer, catalog.getTables(), this::writeTable);
     writer.writeFixed(catalog.getUserVersion(), Integer.BYTES);
     writeList(writer, catalog.getLocalObjectNames(), FieldCodec::writeText);
+    String partitionColumnName = catalog.getPartitionColumnName();
+    if (hasPartitioning) {
+      writeFlag(writer, partitionColumnName != null);
+    }
+    if (partitionColumnName != null) {
+      writeText(writer, partitionColumnName);
+      writeList(
+          writer,
+          catalog.getTables().stream().filter(table -> table.getPartitionColumn() != null).toList(),
+          (output, table) -> {
+            output.writeVarint(table.getId());
+            output.writeVarint(Objects.requireNonNull(table.getPartitionColumn()).id());
+          });
+    }
   }
 
   public Catalog readCatalog(ByteReader reader) {
     int version = reader.readInt("version");
     List<Table> tables = readList(reader, this::readTable);
-    return isVersion1
-        ? new Catalog(version, tables)
-        : new Catalog(
-            version,
-            tables,
-            (int) reader.readFixed(Integer.BYTES),
-            readList(reader, FieldCodec::readText));
+    Catalog catalog =
+        isVersion1
+            ? new Catalog(version, tables)
+            : new Catalog(
+                version,
+                tables,
+                (int) reader.readFixed(Integer.BYTES),
+                readList(reader, FieldCodec::readText));
+    return hasPartitioning && readFlag(reader, "isPartitioned")
+        ? readPartitioning(reader, catalog)
+        : catalog;
   }
 
-  private static void writeTable(ByteWriter writer, Table table) {
+  private static Catalog readPartitioning(ByteReader reader, Catalog catalog) {
+    String columnName = readText(reader);
+    Map<Integer, Integer> columnIds = new HashMap<>();
+    for (Map.Entry<Integer, Integer> entry :
+        readList(reader, input -> Map.entry(input.readInt("tableId"), readColumnId(input)))) {
+      if (catalog.getTable(entry.getKey()).getKeyColumns().stream()
+          .noneMatch(column -> column.id() == entry.getValue())) {
+        throw new MalformedDataException(
+            "the partition column of tableId=" + entry.getKey() + " is not in its key");
+      }
+      columnIds.put(entry.getKey(), entry.getValue());
+    }
+    return catalog.withPartitionColumns(columnName, columnIds);
+  }
+
+  private void writeTable(ByteWriter writer, Table table) {
     writer.writeVarint(table.getId());
     writeText(writer, table.getName());
     writeList(writer, table.getColumns(), CatalogCodec::writeColumn);
@@ -71,6 +113,12 @@ public final class CatalogCodec {
     writer.writeVarint(table.isDropped() ? table.getDroppedVersion() : 0);
     writeList(writer, table.getUniqueConstraints(), CatalogCodec::writeUniqueConstraint);
     writer.writeVarint(table.getKeyReuseVersion());
+    if (hasConsumedColumns) {
+      writeList(
+          writer,
+          new TreeSet<>(table.getConsumedColumnIds()),
+          (output, id) -> output.writeVarint(id));
+    }
   }
 
   private Table readTable(ByteReader reader) {
@@ -92,7 +140,8 @@ public final class CatalogCodec {
         reader.readInt("createdVersion"),
         readDroppedVersion(reader),
         readList(reader, CatalogCodec::readUniqueConstraint),
-        hasKeyReuseVersion ? reader.readInt("keyReuseVersion") : 0);
+        hasKeyReuseVersion ? reader.readInt("keyReuseVersion") : 0,
+        hasConsumedColumns ? readList(reader, CatalogCodec::readColumnId) : List.of());
   }
 
   private static void writeColumn(ByteWriter writer, Column column) {

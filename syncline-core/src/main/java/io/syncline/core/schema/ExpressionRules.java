@@ -41,18 +41,38 @@ public final class ExpressionRules {
   }
 
   /** Returns why the entries of {@code index} can differ between SQLite versions. */
-  public List<Obstacle> findVersionDependence(String object, IndexDefinition index) {
-    VersionDependence check = new VersionDependence(types, object);
+  public List<ValidationError> findVersionDependence(String object, IndexDefinition index) {
+    return checkIndex(object, index).getObstacles();
+  }
+
+  /**
+   * Returns SQL conditions for the rows whose entries in an accepted {@code index} can still
+   * differ.
+   */
+  public List<String> listDependentRowConditions(IndexDefinition index) {
+    return checkIndex("", index).getValueDependence().listConditions();
+  }
+
+  /**
+   * Returns the SQL of the values that {@code index} reads as JSON without a {@code json_valid}
+   * guard.
+   */
+  public List<String> listUnvalidatedDocuments(IndexDefinition index) {
+    return checkIndex("", index).getValueDependence().listUnvalidatedDocuments();
+  }
+
+  private VersionDependence checkIndex(String object, IndexDefinition index) {
+    VersionDependence check = new VersionDependence(table, types, object);
     index.terms().forEach(term -> checkVersionDependence(check, term, false));
     if (!index.predicate().isEmpty()) {
       checkVersionDependence(check, index.predicate(), true);
     }
-    return check.getObstacles();
+    return check;
   }
 
   /** Returns why the case-folded column {@code columnName} can differ between SQLite versions. */
-  public List<Obstacle> findVersionDependence(String object, String columnName) {
-    VersionDependence check = new VersionDependence(types, object);
+  public List<ValidationError> findVersionDependence(String object, String columnName) {
+    VersionDependence check = new VersionDependence(table, types, object);
     checkGeneratedColumn(check, columnName);
     types.findGeneratedExpression(columnName).stream()
         .flatMap(expression -> table.findInputColumns(expression.tokens()).stream())
@@ -68,7 +88,7 @@ public final class ExpressionRules {
    * @param predicate the WHERE of the index that has {@code expression} as a term, or empty
    * @param hasOlderRows whether a site can hold rows that were written without the expression
    */
-  public List<Obstacle> findFallibleOperations(
+  public List<ValidationError> findFallibleOperations(
       String object, List<Token> expression, List<Token> predicate, boolean hasOlderRows) {
     ExpressionNode precondition =
         predicate.isEmpty() || hasOlderRows ? null : ExpressionNode.parseTokens(predicate);
@@ -136,11 +156,11 @@ public final class ExpressionRules {
   }
 
   /** Returns whether {@code obstacle} reports an expression that fails on some values. */
-  public static boolean isFallibleExpression(Obstacle obstacle) {
+  public static boolean isFallibleExpression(ValidationError obstacle) {
     return obstacle.problem().endsWith(FALLIBLE_PROBLEM);
   }
 
-  private static Obstacle createFallibleObstacle(String object, ExpressionNode node) {
+  private static ValidationError createFallibleObstacle(String object, ExpressionNode node) {
     String fix =
         switch (node.operation()) {
           case "abs" -> "write max(x, -x)";
@@ -148,7 +168,7 @@ public final class ExpressionRules {
           default ->
               "guard JSON as in CASE WHEN json_valid(c) THEN c ->> '$.a.b' END, use substr() for dates";
         };
-    return new Obstacle(
+    return new ValidationError(
         object,
         node.operation() + (node.hasOperation("->", "->>") ? "" : "()") + FALLIBLE_PROBLEM,
         fix + ", or compute it in a view");

@@ -38,7 +38,8 @@ public final class IndexMasks {
 
   /**
    * Returns the index {@code sql} with masks on exactly its version-dependent expressions and, if
-   * {@code masksFallible}, on those that can raise an error.
+   * {@code masksFallible}, on those that can raise an error or depend on the version for some
+   * values.
    */
   public static String applyMasks(String sql, ExpressionRules rules, boolean masksFallible) {
     SqlStatement statement = SqlStatement.parse(removeMasks(sql));
@@ -53,8 +54,13 @@ public final class IndexMasks {
     boolean includesFallible = masksFallible || conditions.stream().anyMatch(isDependentCondition);
     Predicate<List<Token>> canFail =
         expression ->
-            includesFallible
-                && !rules.findFallibleOperations("", expression, List.of(), true).isEmpty();
+            (includesFallible
+                    && !rules.findFallibleOperations("", expression, List.of(), true).isEmpty())
+                || (masksFallible
+                    && !rules
+                        .listDependentRowConditions(
+                            new IndexDefinition(false, List.of(expression), List.of()))
+                        .isEmpty());
     TokenEditor editor = new TokenEditor(statement);
     for (List<Token> term : index.terms()) {
       if (canFail.test(term)

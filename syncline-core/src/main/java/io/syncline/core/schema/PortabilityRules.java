@@ -47,13 +47,14 @@ public final class PortabilityRules {
    *
    * @param isFunction whether a case-folded name followed by a parenthesis is a function call
    */
-  public static List<Obstacle> findObstacles(
+  public static List<ValidationError> findObstacles(
       String object, SqlStatement statement, Predicate<String> isFunction) {
-    List<Obstacle> obstacles = new ArrayList<>(VirtualTableRules.findObstacles(object, statement));
+    List<ValidationError> obstacles =
+        new ArrayList<>(VirtualTableRules.findObstacles(object, statement));
     List<Token> tokens = statement.getTokens();
     if (ParserDepth.exceedsOldParserStack(tokens)) {
       return List.of(
-          new Obstacle(
+          new ValidationError(
               object,
               "the nesting is too deep for the parser of SQLite 3.40",
               "flatten the expression, or move its inner part into a view"));
@@ -79,7 +80,7 @@ public final class PortabilityRules {
     return raise.arguments().size() == 3 && raise.arguments().get(2).type() != Token.Type.STRING;
   }
 
-  private static void checkCall(String object, Call call, List<Obstacle> obstacles) {
+  private static void checkCall(String object, Call call, List<ValidationError> obstacles) {
     String name = call.name();
     long argumentCount = call.getArgumentCount();
     if (!PORTABLE_FUNCTIONS.contains(name)) {
@@ -118,7 +119,7 @@ public final class PortabilityRules {
         : NEWER_TIME_MODIFIER.matcher(argument.getName()).matches();
   }
 
-  static Obstacle createObstacle(String object, String feature, String fix) {
-    return new Obstacle(object, feature + " does not work in every SQLite 3.40 client", fix);
+  static ValidationError createObstacle(String object, String feature, String fix) {
+    return new ValidationError(object, feature + " does not work in every SQLite 3.40 client", fix);
   }
 }

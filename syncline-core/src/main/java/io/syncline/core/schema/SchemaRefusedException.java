@@ -7,10 +7,10 @@ import java.util.stream.Collectors;
 /** A migration, adoption or repair that was refused. Nothing has changed. */
 public final class SchemaRefusedException extends SynclineException {
   private static final long serialVersionUID = 1;
-  private final transient List<Obstacle> obstacles;
+  private final transient List<ValidationError> obstacles;
 
   /** Creates the exception; {@code subject} names the file or operation. */
-  public SchemaRefusedException(String subject, List<Obstacle> obstacles) {
+  public SchemaRefusedException(String subject, List<ValidationError> obstacles) {
     super(
         obstacles.stream()
             .map(obstacle -> "\n  " + obstacle)
@@ -18,7 +18,7 @@ public final class SchemaRefusedException extends SynclineException {
     this.obstacles = List.copyOf(obstacles);
   }
 
-  public List<Obstacle> getObstacles() {
+  public List<ValidationError> getObstacles() {
     return obstacles;
   }
 }

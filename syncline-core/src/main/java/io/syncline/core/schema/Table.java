@@ -1,7 +1,9 @@
 package io.syncline.core.schema;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A replicated table with its permanent id, including its dropped columns. Immutable. */
@@ -23,6 +25,8 @@ public final class Table {
   private final int keyReuseVersion;
   private final int droppedVersion;
   private final List<UniqueConstraint> uniqueConstraints;
+  private final Set<Integer> consumedColumnIds;
+  private final @Nullable Column partitionColumn;
 
   /** What follows from the columns and the key alone. */
   private static final class Layout {
@@ -67,7 +71,7 @@ public final class Table {
       List<Integer> keyColumnIds,
       int createdVersion,
       int droppedVersion) {
-    this(id, name, columns, keyColumnIds, createdVersion, droppedVersion, List.of(), 0);
+    this(id, name, columns, keyColumnIds, createdVersion, droppedVersion, List.of(), 0, List.of());
   }
 
   /**
@@ -85,7 +89,34 @@ public final class Table {
       int createdVersion,
       int droppedVersion,
       List<UniqueConstraint> uniqueConstraints,
-      int keyReuseVersion) {
+      int keyReuseVersion,
+      Collection<Integer> consumedColumnIds) {
+    this(
+        id,
+        name,
+        columns,
+        keyColumnIds,
+        createdVersion,
+        droppedVersion,
+        uniqueConstraints,
+        keyReuseVersion,
+        consumedColumnIds,
+        null);
+  }
+
+  private Table(
+      int id,
+      String name,
+      List<Column> columns,
+      List<Integer> keyColumnIds,
+      int createdVersion,
+      int droppedVersion,
+      List<UniqueConstraint> uniqueConstraints,
+      int keyReuseVersion,
+      Collection<Integer> consumedColumnIds,
+      @Nullable Column partitionColumn) {
+    this.partitionColumn = partitionColumn;
+    this.consumedColumnIds = Set.copyOf(consumedColumnIds);
     this.keyReuseVersion = keyReuseVersion;
     this.id = id;
     this.uniqueConstraints = List.copyOf(uniqueConstraints);
@@ -171,7 +202,68 @@ public final class Table {
         createdVersion,
         droppedVersion,
         uniqueConstraints,
-        keyReuseVersion);
+        keyReuseVersion,
+        consumedColumnIds,
+        partitionColumn);
+  }
+
+  /** Returns this table partitioned by its key column {@code columnId}. */
+  public Table withPartitionColumn(int columnId) {
+    return new Table(
+        id,
+        name,
+        columns,
+        keyColumns.stream().map(Column::id).toList(),
+        createdVersion,
+        droppedVersion,
+        uniqueConstraints,
+        keyReuseVersion,
+        consumedColumnIds,
+        getColumn(columnId));
+  }
+
+  /** Returns null for a shared table. */
+  public @Nullable Column getPartitionColumn() {
+    return partitionColumn;
+  }
+
+  /**
+   * Returns this table with {@code columnIds}, and the columns that they replace, also consumed.
+   */
+  public Table withConsumedColumns(Collection<Integer> columnIds) {
+    return new Table(
+        id,
+        name,
+        columns,
+        keyColumns.stream().map(Column::id).toList(),
+        createdVersion,
+        droppedVersion,
+        uniqueConstraints,
+        keyReuseVersion,
+        columns.stream()
+            .map(Column::id)
+            .filter(
+                columnId ->
+                    isConsumed(columnId)
+                        || columnIds.stream()
+                            .anyMatch(
+                                consumedId ->
+                                    consumedId.equals(columnId)
+                                        || getLineage().replaces(consumedId, columnId)))
+            .toList(),
+        partitionColumn);
+  }
+
+  /**
+   * Returns whether a migration has accounted for the late writes of {@code columnId}, so that they
+   * are no loss: they are the input of its corrections, or a trigger that it fired sets the column.
+   */
+  public boolean isConsumed(int columnId) {
+    return consumedColumnIds.contains(columnId);
+  }
+
+  public Set<Integer> getConsumedColumnIds() {
+    return consumedColumnIds;
   }
 
   /** Returns the live columns that an INSERT carries as cells, in ascending id order. */

@@ -2,6 +2,7 @@ package io.syncline.core.schema;
 
 import io.syncline.core.schema.ExpressionTypes.ResultType;
 import io.syncline.core.sql.ExpressionNode;
+import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,20 +29,27 @@ final class VersionDependence {
 
   private final ExpressionTypes types;
   private final String object;
-  private final List<Obstacle> obstacles = new ArrayList<>();
+  private final ValueDependence valueDependence;
+  private final List<ValidationError> obstacles = new ArrayList<>();
 
-  VersionDependence(ExpressionTypes types, String object) {
+  VersionDependence(TableDefinition table, ExpressionTypes types, String object) {
+    valueDependence = new ValueDependence(table, types);
     this.types = types;
     this.object = object;
   }
 
-  List<Obstacle> getObstacles() {
+  ValueDependence getValueDependence() {
+    return valueDependence;
+  }
+
+  List<ValidationError> getObstacles() {
     return obstacles.stream().distinct().toList();
   }
 
   /** Checks {@code node} and its operands; {@code isCondition} if NULL has the effect of 0. */
   void checkTree(ExpressionNode node, boolean isCondition) {
     checkOperation(node, isCondition);
+    valueDependence.addOperation(node);
     boolean hasConditionOperands =
         isCondition
             && (node.hasOperation("and", "or")
@@ -53,6 +61,9 @@ final class VersionDependence {
 
   /** Checks the conversion of {@code value} by a column of {@code affinity}. */
   void checkAffinityConversion(ExpressionNode value, Affinity affinity) {
+    if (affinity != Affinity.TEXT && affinity != Affinity.BLOB) {
+      valueDependence.addNumericConversion(value);
+    }
     switch (affinity) {
       case TEXT -> checkTextConversion(value);
       case INTEGER, REAL, NUMERIC ->
@@ -117,9 +128,10 @@ final class VersionDependence {
   }
 
   private void checkTextConversion(ExpressionNode operand) {
+    valueDependence.addTextConversion(operand);
     if (types.canReturn(operand, ResultType.REAL)) {
       obstacles.add(
-          new Obstacle(
+          new ValidationError(
               object,
               "the expression can convert a real number to text, and SQLite 3.40 and 3.54 produce"
                   + " different digits",
@@ -194,6 +206,7 @@ final class VersionDependence {
   }
 
   private void checkNumericConversion(ExpressionNode operand) {
+    valueDependence.addNumericConversion(operand);
     requireCondition(
         !types.canReturn(operand, ResultType.TEXT, ResultType.BLOB)
             || types.canReturn(operand, ResultType.UNDECLARED),
@@ -296,7 +309,7 @@ final class VersionDependence {
 
   private void addObstacle(String operation, String fix) {
     obstacles.add(
-        new Obstacle(
+        new ValidationError(
             object, "the result of " + operation + " depends on the client's SQLite", fix));
   }
 }

@@ -28,7 +28,7 @@ public final class VirtualTableRules {
   private VirtualTableRules() {}
 
   /** Returns the obstacles in a definition or a data statement. */
-  public static List<Obstacle> findObstacles(String object, SqlStatement statement) {
+  public static List<ValidationError> findObstacles(String object, SqlStatement statement) {
     List<String> features =
         statement.getKind() == StatementKind.CREATE_VIRTUAL_TABLE
             ? findNewerArguments(statement)

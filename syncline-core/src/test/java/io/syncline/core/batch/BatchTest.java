@@ -105,9 +105,9 @@ class BatchTest {
   void refusesNewerFormat() {
     byte[] encoded =
         new RandomEdits(1).createBatch(1, (tableId, edit) -> {}).getEncoded().readAll();
-    encoded[0] = 3;
+    encoded[0] = 4;
     assertThatThrownBy(() -> Batch.decode(encoded))
-        .hasMessageContaining("formatVersion=3")
+        .hasMessageContaining("formatVersion=4")
         .hasMessageContaining("upgrade");
   }
 

@@ -6,6 +6,12 @@ import org.junit.jupiter.api.Test;
 
 class SystemClockTest {
   @Test
+  void readsTheRawClock() {
+    assertThat(Math.abs(Clock.SYSTEM.measureSlewMillis().orElseThrow()))
+        .isLessThan(Clock.SYSTEM.getUptime().millis() / 5);
+  }
+
+  @Test
   void advancesUptimeAtLeastAsFarAsMonotonicTime() throws InterruptedException {
     long startUptimeMillis = Clock.SYSTEM.getUptime().millis();
     long startNanos = Clock.SYSTEM.getMonotonicNanos();

@@ -5,31 +5,36 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.BatchEncoder;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.schema.plan.MigrationPlanner;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.depot.OwnStream;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteLayout;
 import io.syncline.sync.transport.NettyRuntime;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -94,12 +99,49 @@ public final class FleetBuilder implements AutoCloseable {
 
   /** Enrolls sites named {@code namePrefix} and an index from 0. */
   public List<CredentialsFile> enrollSites(String namePrefix, int count, Role role, Address depot) {
-    List<EnrollmentRequest> requests =
-        IntStream.range(0, count)
-            .mapToObj(index -> new EnrollmentRequest(namePrefix + index, role))
-            .toList();
+    return enrollSites(
+        IntStream.range(0, count).mapToObj(index -> namePrefix + index).toList(),
+        role,
+        List.of(depot));
+  }
 
-    return Futures.awaitResult(createHeadquarters().enrollSites(requests, List.of(depot)));
+  public List<CredentialsFile> enrollSites(List<String> names, Role role, List<Address> depots) {
+    List<EnrollmentRequest> requests =
+        names.stream().map(name -> new EnrollmentRequest(name, role)).toList();
+    return Futures.awaitResult(createHeadquarters().enrollSites(requests, depots));
+  }
+
+  /** Opens sites beside headquarters that have only a copy of its control records. */
+  List<Site> createSitesWithoutReplica(List<CredentialsFile> identities) throws IOException {
+    List<Site> sites = new ArrayList<>();
+    try (Database control =
+        Database.open(new SiteLayout(site.getDirectory()).getControlFile(), clock)) {
+      for (CredentialsFile identity : identities) {
+        Path directory =
+            Files.createDirectory(
+                site.getDirectory().resolveSibling(identity.getIdentity().name()));
+        SiteLayout layout = new SiteLayout(directory);
+        identity.write(layout.getIdentityFile());
+        control.execute("VACUUM INTO ?", layout.getControlFile().toString());
+        sites.add(Site.open(directory, Clock.SYSTEM));
+      }
+    }
+    return sites;
+  }
+
+  /**
+   * Returns one batch for each transaction of {@code authors}, who are at version 1, in time order.
+   */
+  List<Batch> sealEachTransaction(List<Author> authors) {
+    try (Replica replica = site.openReplica()) {
+      long schemaHash = replica.getSchema().getSchemaHash(1);
+      BatchEncoder encoder =
+          new BatchEncoder(workload, replica.getSchema().getCatalog(), version -> schemaHash);
+      return authors.parallelStream()
+          .flatMap(author -> encoder.createBatches(author, 1).stream())
+          .sorted(Comparator.comparingLong(batch -> batch.header().maxClock()))
+          .toList();
+    }
   }
 
   public static List<Integer> listSiteIds(List<CredentialsFile> credentials) {
@@ -136,8 +178,8 @@ public final class FleetBuilder implements AutoCloseable {
     CredentialsFile credentials =
         enrollSites(directory.getFileName().toString(), 1, role, depot.getAddress()).get(0);
     return Futures.awaitResult(
-        SiteJoiner.joinFleet(
-            runtime.createEnvironment(clock), directory, credentials, JoinOptions.DEFAULT));
+        SiteBootstrapper.bootstrapSite(
+            runtime.createEnvironment(clock), directory, credentials, BootstrapOptions.DEFAULT));
   }
 
   /**

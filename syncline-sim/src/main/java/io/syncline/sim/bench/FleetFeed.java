@@ -6,6 +6,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.log.Entry;
+import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
@@ -27,7 +28,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,7 @@ final class FleetFeed implements Link.Listener, AutoCloseable {
   private final NettyRuntime runtime = new NettyRuntime(1);
   private final Environment environment = runtime.createEnvironment(Clock.SYSTEM);
   private final Map<Integer, Range> lastRanges = new HashMap<>();
+  private final Map<Interval, Long> sendNanosByEntry = new ConcurrentHashMap<>();
   private final List<CredentialsFile> depots;
   private final Site site;
   private final Link link;
@@ -68,6 +72,11 @@ final class FleetFeed implements Link.Listener, AutoCloseable {
         Timer.sleepMillis(5);
       }
     }
+  }
+
+  /** Returns when an entry was sent. Thread-safe. */
+  long getSendNanos(long streamId, long offset) {
+    return Objects.requireNonNull(sendNanosByEntry.get(new Interval(streamId, offset, offset + 1)));
   }
 
   @Override
@@ -125,6 +134,9 @@ final class FleetFeed implements Link.Listener, AutoCloseable {
             : Range.create(
                 last.streamId(), last.getEndOffset(), last.endHash(), entries, ByteString.EMPTY);
     lastRanges.put(depotId, range);
+    sendNanosByEntry.put(
+        new Interval(range.streamId(), range.startOffset(), range.getEndOffset()),
+        System.nanoTime());
     Range signed = RangeCodec.signRange(range, depot.credentials().signer());
     return Message.newBuilder().setRange(RangeCodec.encodeRange(signed)).build().toByteArray();
   }

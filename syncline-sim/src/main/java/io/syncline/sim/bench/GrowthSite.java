@@ -3,16 +3,16 @@ package io.syncline.sim.bench;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.TransactionScheduler;
 import io.syncline.storage.Replica;
-import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.RowClockStore;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.TransactionScheduler;
 import io.syncline.sync.protocol.SyncSettings;
 import java.util.HashMap;
 import java.util.List;
@@ -83,7 +83,7 @@ final class GrowthSite implements AutoCloseable, TransactionScheduler {
     while (hasProgress) {
       hasProgress = replica.replayBatches().hasProgress();
     }
-    long heldEditCount = new HeldBatches(maintenance).getEditCount();
+    long heldEditCount = new QuarantinedBatchStore(maintenance).getEditCount();
     if (heldEditCount != 0) {
       throw new SynclineException(
           "batches remain held after the replay: heldEditCount=" + heldEditCount);

@@ -116,8 +116,18 @@ public final class NodeWorker implements Callable<Integer> {
       ProbeWriter writer =
           request.hasJdbcWriter() ? ProbeWriter.startThroughDriver(site.getDirectory()) : null;
       phases.startNanos = System.nanoTime();
+      Duration startCpuTime = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
       result = runRound(device, request);
       seconds = Timer.getSecondsSince(phases.startNanos);
+      phases.secondsByEvent.put(
+          "cpu_s",
+          ProcessHandle.current()
+                  .info()
+                  .totalCpuDuration()
+                  .orElseThrow()
+                  .minus(startCpuTime)
+                  .toMillis()
+              / 1e3);
       if (writer != null) {
         commitSeconds.addAll(writer.stop());
       }

@@ -3,26 +3,26 @@ package io.syncline.sim.bench;
 import io.syncline.core.SynclineException;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.bench.workload.SqlClient;
-import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteErrorCode;
 
 /**
- * An application that commits one row to {@code latency_probe} ten times a second. A commit's
- * latency counts from when it was due, so a stall is charged to every commit that it delays.
+ * An application that commits one row to {@code latency_probe} ten times a second by default. A
+ * commit's latency counts from when it was due, so a stall is charged to every commit that it
+ * delays.
  */
 public final class ProbeWriter {
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final Duration DEFAULT_INTERVAL = Duration.ofMillis(100);
 
   private final AtomicBoolean isStopped = new AtomicBoolean();
   private final FutureTask<List<Double>> task;
@@ -31,7 +31,11 @@ public final class ProbeWriter {
 
   /** Takes ownership of {@code client}, and writes the ids from {@code firstId}. */
   ProbeWriter(SqlClient client, long firstId, LongConsumer onCommit) {
-    task = new FutureTask<>(() -> commitUntilStopped(client, firstId, onCommit));
+    this(client, firstId, DEFAULT_INTERVAL, onCommit);
+  }
+
+  public ProbeWriter(SqlClient client, long firstId, Duration interval, LongConsumer onCommit) {
+    task = new FutureTask<>(() -> commitUntilStopped(client, firstId, interval, onCommit));
     Thread thread = new Thread(task, "probe-writer");
     thread.setDaemon(true);
     thread.start();
@@ -43,14 +47,6 @@ public final class ProbeWriter {
 
   static ProbeWriter startOnPlainConnection(Path file) throws SQLException {
     return new ProbeWriter(SqlClient.open(file, "synchronous=FULL"), 1, id -> {});
-  }
-
-  /** Uses a plain connection with the default busy timeout of sqlite-jdbc. */
-  public static ProbeWriter startWithDefaults(Path file, long firstId) throws SQLException {
-    return new ProbeWriter(
-        SqlClient.open(file, "busy_timeout=" + new SQLiteConfig().getBusyTimeout()),
-        firstId,
-        id -> {});
   }
 
   /** Throws unless the file has every row that a writer from id 1 has committed. */
@@ -92,13 +88,14 @@ public final class ProbeWriter {
     }
   }
 
-  private List<Double> commitUntilStopped(SqlClient client, long firstId, LongConsumer onCommit)
+  private List<Double> commitUntilStopped(
+      SqlClient client, long firstId, Duration interval, LongConsumer onCommit)
       throws SQLException {
     List<Double> latencies = new ArrayList<>();
     try (client) {
       for (long dueNanos = System.nanoTime();
           !isStopped.get() || dueNanos - stopNanos < 0;
-          dueNanos += INTERVAL_NANOS) {
+          dueNanos += interval.toNanos()) {
         Timer.sleepUntil(dueNanos);
         long id = firstId + latencies.size();
         while (!tryInsert(client, id)) {

@@ -28,18 +28,12 @@ public final class ProcessMemory implements AutoCloseable {
         TimeUnit.MILLISECONDS);
   }
 
-  /** Returns the private memory of this process on Linux, and its heap size elsewhere. */
-  public static long readPrivateBytes() {
-    long privateBytes = readPrivateBytes(ProcessHandle.current());
-    return privateBytes > 0 ? privateBytes : Runtime.getRuntime().totalMemory();
-  }
-
   /** Returns the kernel's peak of resident memory, mapped files included. */
   static long readPeakResidentBytes(ProcessHandle process) {
     return readStatusBytes(process, "VmHWM:");
   }
 
-  private static long readPrivateBytes(ProcessHandle process) {
+  public static long readPrivateBytes(ProcessHandle process) {
     return readStatusBytes(process, "RssAnon:");
   }
 

@@ -41,6 +41,12 @@ public final class ReconnectBenchmark extends BenchmarkCommand {
   enum Variant {
     /** A running process, on loopback. */
     WARM,
+    /** The first round of {@code syncline sync --watch}, which has started offline and is idle. */
+    WATCH,
+    /** The same with the JVM's default options, as the driver has them in an application. */
+    WATCH_DEFAULT_JVM,
+    /** Like WATCH, while another process commits ten times a second through plain SQLite. */
+    WATCH_WRITER,
     /** A new {@code syncline sync} process, from its start to its exit. */
     COLD,
     /** The same, while another process commits ten times a second through plain SQLite. */
@@ -214,6 +220,9 @@ public final class ReconnectBenchmark extends BenchmarkCommand {
     return switch (variant) {
       case WARM, JDBC_WRITER ->
           testbed.laptop.sendRequest(createRequest.apply(depot), SyncSample.class);
+      case WATCH -> WatchSync.measureSync(directory, depot, "device", false);
+      case WATCH_DEFAULT_JVM -> WatchSync.measureSync(directory, depot, "bench", false);
+      case WATCH_WRITER -> WatchSync.measureSync(directory, depot, "device", true);
       case COLD -> ColdSync.measureSync(directory, depot);
       case DEFAULT_JVM -> {
         try (WorkerProcess worker = WorkerProcess.startWithDefaultOptions()) {

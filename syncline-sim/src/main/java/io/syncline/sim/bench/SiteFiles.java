@@ -95,11 +95,12 @@ public final class SiteFiles {
   }
 
   /** Drops a clean file from the page cache. The JDK has no such call, so this runs GNU dd. */
-  static void evictFromPageCache(Path file) throws IOException, InterruptedException {
+  public static void evictFromPageCache(Path file) throws IOException, InterruptedException {
     ProcessBuilder command =
         new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0", "status=none");
     if (command.inheritIO().start().waitFor() != 0) {
-      throw new SynclineException("dd could not evict " + file + "; --cold-cache needs GNU dd");
+      throw new SynclineException(
+          "dd could not evict " + file + "; a cold page cache needs GNU dd");
     }
   }
 }

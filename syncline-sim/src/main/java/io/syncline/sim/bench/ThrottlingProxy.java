@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,7 @@ final class ThrottlingProxy implements AutoCloseable {
   record Link(double downloadMbitPerSecond, double uploadMbitPerSecond, int roundTripMillis) {
     static final Link DSL = new Link(35, 3, 50);
     static final Link GIGABIT = new Link(1000, 1000, 4);
+    static final Link LOOPBACK = new Link(10_000, 10_000, 0);
   }
 
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
@@ -38,6 +40,9 @@ final class ThrottlingProxy implements AutoCloseable {
 
   private final AtomicLong downloadEndNanos = new AtomicLong(System.nanoTime());
 
+  private final CompletableFuture<Long> firstConnectionNanos = new CompletableFuture<>();
+  private volatile boolean isRefusing;
+
   ThrottlingProxy(Address target, Link link) throws IOException {
     this.target = target;
     this.link = link;
@@ -48,10 +53,26 @@ final class ThrottlingProxy implements AutoCloseable {
     return new Address(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
   }
 
+  /** Closes each new connection, until {@link #awaitFirstConnection}. */
+  void refuseConnections() {
+    isRefusing = true;
+  }
+
+  /** Accepts connections again, and returns the {@code System.nanoTime} of the first. */
+  long awaitFirstConnection() {
+    isRefusing = false;
+    return firstConnectionNanos.orTimeout(5, TimeUnit.MINUTES).join();
+  }
+
   private void acceptConnections() {
     try {
       while (true) {
         Socket client = listener.accept();
+        if (isRefusing) {
+          client.close();
+          continue;
+        }
+        firstConnectionNanos.complete(System.nanoTime());
         Socket server = new Socket(target.host(), target.port());
         Timer.sleepUntil(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(link.roundTripMillis()));
         threads.execute(

@@ -6,19 +6,16 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.bench.workload.Author;
-import io.syncline.sim.bench.workload.BatchEncoder;
 import io.syncline.sim.bench.workload.ContentsChecker;
 import io.syncline.sim.bench.workload.ExpectedContents;
 import io.syncline.sim.bench.workload.SqlClient;
 import io.syncline.sim.bench.workload.Workload;
-import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.runtime.Address;
@@ -32,7 +29,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
@@ -110,7 +106,9 @@ public final class WorkingDayBenchmark extends BenchmarkCommand {
           () -> SynclineLauncher.runCommand(List.of(), sync).exitCode() == 0);
       try (FleetFeed feed =
           new FleetFeed(
-              Site.open(getDirectory("feed"), Clock.SYSTEM), fleet.depots(), fleet.address())) {
+              Site.open(getDirectory(fleet.depots().get(0).getIdentity().name()), Clock.SYSTEM),
+              fleet.depots(),
+              fleet.address())) {
         measureReconnect(feed, fleet.address(), backlogEditCount);
         measureWatch(feed, depot, client);
       }
@@ -143,26 +141,15 @@ public final class WorkingDayBenchmark extends BenchmarkCommand {
       List<CredentialsFile> authors =
           fleet.enrollSites("author", authorCount, Role.DEVICE, address);
       fleet.joinSite(getDirectory(Fixture.LAPTOP), Role.DEVICE, depot).close();
-      SiteLayout feed = new SiteLayout(Files.createDirectory(getDirectory("feed")));
-      depots.get(0).write(feed.getIdentityFile());
-      try (ControlStore store =
-          ControlStore.open(feed.getControlFile(), depots.get(0), Clock.SYSTEM)) {
-        store.importRecords(fleet.getSite().getControlStore().exportRecords());
-      }
+      fleet.createSitesWithoutReplica(depots.subList(0, 1)).get(0).close();
       return new Fleet(address, depots, FleetBuilder.listSiteIds(authors));
     }
   }
 
-  /** Seals each transaction by itself. */
   private void createBatches(Workload workload, List<Author> authors) throws IOException {
-    try (Replica replica = Replica.open(getDatabaseFile(Fixture.DEPOT), Clock.SYSTEM)) {
-      long schemaHash = replica.getSchema().getSchemaHash(1);
-      BatchEncoder encoder =
-          new BatchEncoder(workload, replica.getSchema().getCatalog(), version -> schemaHash);
-      authors.parallelStream()
-          .flatMap(author -> encoder.createBatches(author, 1).stream())
-          .sorted(Comparator.comparingLong(batch -> batch.header().maxClock()))
-          .forEachOrdered(unsentBatches::add);
+    try (FleetBuilder fleet =
+        new FleetBuilder(workload, getDirectory(Fixture.DEPOT), Clock.SYSTEM)) {
+      unsentBatches.addAll(fleet.sealEachTransaction(authors));
     }
   }
 

@@ -23,9 +23,6 @@ final class ConflictAccounting {
   private final Map<TransactionId, Transaction> transactions = new HashMap<>();
   private final List<RowEdit<TransactionId>> rowEdits = new ArrayList<>();
 
-  /** Transactions of release 0.1.0, which neither lists conflicts nor says what it replaces. */
-  private final Set<TransactionId> previousReleaseIds = new HashSet<>();
-
   /** Transactions that precede a restore of their author, whose conflicts a snapshot can hide. */
   private final Set<TransactionId> restoredIds = new HashSet<>();
 
@@ -38,28 +35,22 @@ final class ConflictAccounting {
   }
 
   /** Adds the {@code committed} transactions of the device that recorded {@code events}. */
-  void addTransactions(
-      List<Transaction> committed, List<Event> events, boolean startsOnPreviousRelease) {
+  void addTransactions(List<Transaction> committed, List<Event> events) {
     Map<Integer, Read> readsBySequence = new HashMap<>();
-    boolean isPreviousRelease = startsOnPreviousRelease;
-    int lastPreviousSequence = 0;
+
     int lastRestoredSequence = 0;
     for (Event event : events) {
       if (event instanceof Prepared prepared) {
         readsBySequence.put(prepared.sequence(), prepared.read());
-        lastPreviousSequence = isPreviousRelease ? prepared.sequence() : lastPreviousSequence;
+
       } else if (event instanceof Event.DeviceRestore restore) {
         lastRestoredSequence = Math.max(lastRestoredSequence, restore.sequence());
-      } else if (event instanceof Event.Fault fault && fault.kind() == Event.FaultKind.UPGRADE) {
-        isPreviousRelease = false;
       }
     }
     for (Transaction transaction : committed) {
       TransactionId id = new TransactionId(transaction.author(), transaction.sequence());
       transactions.put(id, transaction);
-      if (id.sequence <= lastPreviousSequence) {
-        previousReleaseIds.add(id);
-      }
+
       if (id.sequence <= lastRestoredSequence) {
         restoredIds.add(id);
       }
@@ -100,8 +91,7 @@ final class ConflictAccounting {
                   columnId,
                   isShown,
                   other -> !Objects.requireNonNull(transactions.get(other)).precedes(transaction));
-          if (expectation == Expectation.LISTED
-              && (previousReleaseIds.contains(edit.id()) || restoredIds.contains(edit.id()))) {
+          if (expectation == Expectation.LISTED && restoredIds.contains(edit.id())) {
             expectation = Expectation.EITHER;
           }
           report.addCount("writes to be " + expectation, 1);

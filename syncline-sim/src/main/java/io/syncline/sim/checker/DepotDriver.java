@@ -1,8 +1,8 @@
 package io.syncline.sim.checker;
 
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.checker.Event.AuditStage;
 import io.syncline.sim.checker.Event.FaultKind;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,7 +67,7 @@ final class DepotDriver implements SiteDriver {
   @Override
   public void setUpSite() throws IOException, InterruptedException {
     if (!isHeadquarters) {
-      site.joinFleet();
+      site.bootstrapSite();
     } else if (!Files.exists(site.directory())) {
       restoreSite(site.planDirectory().resolve(PlanCommand.HEADQUARTERS_BACKUP));
     }
@@ -132,7 +132,7 @@ final class DepotDriver implements SiteDriver {
     faults.waitForOutage();
     if (kind == FaultKind.EMPTY) {
       deleteSite();
-      site.joinFleet();
+      site.bootstrapSite();
     } else if (kind == FaultKind.RESTORE) {
       restoreSite(site.getBackupFile());
     } else if (kind == FaultKind.FILE_RESTORE) {
@@ -173,7 +173,7 @@ final class DepotDriver implements SiteDriver {
   }
 
   /** Publishes the migrations at even intervals. A restarted recorder repeats the commands. */
-  private void runOperator() throws IOException, InterruptedException {
+  private void runOperator() throws IOException, InterruptedException, SQLException {
     Path migrationDirectory = site.directory().resolveSibling("migrations");
     DurableFiles.deleteRecursively(migrationDirectory);
     Files.createDirectories(migrationDirectory);
@@ -182,30 +182,53 @@ final class DepotDriver implements SiteDriver {
       Files.writeString(
           migrationDirectory.resolve("V" + version + "__step.sql"),
           Workload.formatMigration(version));
-      runOperatorCommand(
-          FaultKind.MIGRATION, "migrate", site.directory(), migrationDirectory, "--yes");
+      publishMigration(version, migrationDirectory);
       if (version == CheckPlan.REVOCATION_VERSION) {
-        runOperatorCommand(
-            FaultKind.REVOCATION,
-            "revoke",
-            site.directory(),
-            CheckPlan.getDeviceName(CheckPlan.REVOKED_DEVICE));
+        revokeSite(FaultKind.REVOCATION, CheckPlan.getDeviceName(CheckPlan.REVOKED_DEVICE));
       }
       if (version == CheckPlan.DEPOT_REVOCATION_VERSION && site.plan().revokesDepot()) {
-        runOperatorCommand(
+        revokeSite(
             FaultKind.DEPOT_REVOCATION,
-            "revoke",
-            site.directory(),
             CheckPlan.getDepotName(site.plan().depotAddresses().size() - 1));
       }
     }
   }
 
-  private void runOperatorCommand(FaultKind kind, Object... arguments)
-      throws IOException, InterruptedException {
+  private void publishMigration(int version, Path migrationDirectory)
+      throws IOException, InterruptedException, SQLException {
+    runOperatorCommand(
+        FaultKind.MIGRATION,
+        () -> {
+          boolean isPublished =
+              site.runner().runCommand("migrate", site.directory(), migrationDirectory, "--yes")
+                  == 0;
+          Optional<Event.Read> read = site.tryRead();
+          while (read.isEmpty()) {
+            read = site.tryRead();
+          }
+          site.log()
+              .appendEvent(
+                  new Event.MigrationAttempt(version, isPublished, read.get().sequences()));
+          return isPublished;
+        });
+  }
+
+  private void revokeSite(FaultKind kind, String siteName)
+      throws IOException, InterruptedException, SQLException {
+    runOperatorCommand(
+        kind, () -> site.runner().runCommand("revoke", site.directory(), siteName) == 0);
+  }
+
+  private interface OperatorCommand {
+    /** Returns whether the command succeeded. */
+    boolean tryRun() throws IOException, InterruptedException, SQLException;
+  }
+
+  private void runOperatorCommand(FaultKind kind, OperatorCommand command)
+      throws IOException, InterruptedException, SQLException {
     while (true) {
       synchronized (directoryLock) {
-        if (site.runner().runCommand(arguments) == 0) {
+        if (command.tryRun()) {
           site.recordFault(kind);
           if (site.plan().depotAddresses().size() == 1) {
             // The manual requires this where no other depot keeps the publication.

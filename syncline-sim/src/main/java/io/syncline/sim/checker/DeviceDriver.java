@@ -49,6 +49,7 @@ final class DeviceDriver implements SiteDriver {
   private int clockFaultCount;
   private boolean hasConfirmedHeadquarters;
   private volatile boolean isRefusedByAllDepots;
+  private volatile boolean hasFinishedFaults;
 
   DeviceDriver(RecordedSite site, int deviceIndex) {
     this.site = site;
@@ -78,7 +79,7 @@ final class DeviceDriver implements SiteDriver {
   public void setUpSite() throws IOException, InterruptedException {
     restorer.resumeRestore();
     if (!CheckPlan.joinsLate(deviceIndex)) {
-      site.joinFleet(
+      site.bootstrapSite(
           CheckPlan.findPinnedVersion(deviceIndex).stream()
               .map(version -> "--pin=" + version)
               .toArray(String[]::new));
@@ -98,12 +99,7 @@ final class DeviceDriver implements SiteDriver {
   /** A device that keeps syncing can push again what a destroyed depot had acknowledged. */
   @Override
   public void keepRunning() throws IOException {
-    if (site.plan().keepsPreviousRelease(deviceIndex)) {
-      // Its audit can precede the last migration, for which a restored headquarters may need it.
-      site.runner()
-          .startCommand(
-              Duration.ZERO, "sync", site.directory(), "--watch", formatHeadquartersOption());
-    } else if (!isRevoked()) {
+    if (!isRevoked()) {
       watcher.ensureRunning();
     }
   }
@@ -129,14 +125,13 @@ final class DeviceDriver implements SiteDriver {
     }
   }
 
-  /** On a slow machine the migrations and the revocation can outlast the planned load phase. */
+  /** On a slow machine the faults, migrations and revocation can outlast the planned load phase. */
   private boolean isLoadComplete() {
     if (isRevoked()) {
       return isRefusedByAllDepots;
     }
-    return site.timeline().hasReached(1)
+    return hasFinishedFaults
         && (CheckPlan.findPinnedVersion(deviceIndex).isPresent()
-            || site.plan().keepsPreviousRelease(deviceIndex)
             || writer.getSchemaVersion() == Workload.LAST_VERSION);
   }
 
@@ -144,10 +139,10 @@ final class DeviceDriver implements SiteDriver {
     site.timeline().waitUntil(0);
     if (CheckPlan.joinsLate(deviceIndex)) {
       site.timeline().waitUntil(0.5);
-      site.joinFleet();
+      site.bootstrapSite();
     }
     joinLatch.countDown();
-    while (!site.timeline().hasReached(1)) {
+    while (!faults.isFinished()) {
       upgradeIfDue();
       Optional<FaultKind> fault = faults.pollFault();
       if (fault.isPresent()) {
@@ -155,6 +150,7 @@ final class DeviceDriver implements SiteDriver {
       }
       continueSync();
     }
+    hasFinishedFaults = true;
     upgradeIfDue();
     drainSite();
   }
@@ -173,27 +169,8 @@ final class DeviceDriver implements SiteDriver {
     }
   }
 
-  /** Syncs the last transaction until the previous release reports its delivery. */
-  private void auditPreviousRelease() throws IOException, InterruptedException, SQLException {
-    watcher.killProcess();
-    lastCommitLatch.await();
-    while (!runFailingRound("its own edits were delivered")) {
-      Thread.sleep(POLL_INTERVAL_MILLIS);
-    }
-    site.log().appendEvent(site.readAudit(AuditStage.PREVIOUS_RELEASE, site.readQuarantine()));
-  }
-
-  private boolean runFailingRound(String expectedMessage) throws IOException, InterruptedException {
-    long messageCount = site.runner().countOutputLines(expectedMessage);
-    return runRound(Duration.ZERO) == HistoryVerifier.EXIT_FAILED
-        && site.runner().countOutputLines(expectedMessage) > messageCount;
-  }
-
   private void drainSite() throws IOException, InterruptedException, SQLException {
-    if (site.plan().keepsPreviousRelease(deviceIndex)) {
-      auditPreviousRelease();
-      return;
-    }
+
     if (isRevoked()) {
       auditRevokedSite();
       return;

@@ -16,16 +16,23 @@ final class EditAccounting {
   private final String siteName;
   private final Audit audit;
   private final Map<Integer, Read> firstReads;
+  private final DroppedValueRule droppedValueRule;
   private final Report report;
   private final Map<Integer, String> columnNames;
 
   /**
    * {@code firstReads} has the first read at each schema version since the site last lost state.
    */
-  EditAccounting(String siteName, Audit audit, Map<Integer, Read> firstReads, Report report) {
+  EditAccounting(
+      String siteName,
+      Audit audit,
+      Map<Integer, Read> firstReads,
+      DroppedValueRule droppedValueRule,
+      Report report) {
     this.siteName = siteName;
     this.audit = audit;
     this.firstReads = firstReads;
+    this.droppedValueRule = droppedValueRule;
     this.report = report;
     columnNames = Workload.getColumnNames(audit.read().schemaVersion());
   }
@@ -81,20 +88,14 @@ final class EditAccounting {
       report.addCount(isShown ? "values applied" : "values superseded", 1);
     } else if (audit.droppedValues().contains(value)) {
       report.addCount("values dropped and listed", 1);
-    } else if (Workload.isPrivateKey(edit.key()) && arrivedAfterDrop(transaction, columnId)) {
+    } else if (Workload.isPrivateKey(edit.key())
+        && droppedValueRule.requiresEntry(
+            siteName, audit, firstReads.values(), transaction, columnId)) {
       addViolation(
           Text.format("value %s arrived after its column was dropped, and is not listed", value));
     } else {
       report.addCount("values dropped with their column", 1);
     }
-  }
-
-  private boolean arrivedAfterDrop(Transaction transaction, int columnId) {
-    return firstReads.values().stream()
-        .anyMatch(
-            read ->
-                read.sequences().get(transaction.author()) < transaction.sequence()
-                    && Workload.isDropped(columnId, read.schemaVersion()));
   }
 
   private long computeChecksum(Transaction transaction, Edit edit) {

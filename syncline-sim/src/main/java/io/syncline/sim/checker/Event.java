@@ -9,12 +9,19 @@ import java.util.Set;
 /** One line of a site's record. Times are true times: they exclude any clock error of the site. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 @JsonSubTypes({
-  @JsonSubTypes.Type(Event.Read.class), @JsonSubTypes.Type(Event.Prepared.class),
-  @JsonSubTypes.Type(Event.Committed.class), @JsonSubTypes.Type(Event.Round.class),
-  @JsonSubTypes.Type(Event.Audit.class), @JsonSubTypes.Type(Event.Fault.class),
-  @JsonSubTypes.Type(Event.Failure.class), @JsonSubTypes.Type(Event.ConflictList.class),
-  @JsonSubTypes.Type(Event.DeviceRestore.class), @JsonSubTypes.Type(Event.MarkerInsert.class),
-  @JsonSubTypes.Type(Event.MarkerList.class), @JsonSubTypes.Type(Event.Collection.class)
+  @JsonSubTypes.Type(Event.Read.class),
+  @JsonSubTypes.Type(Event.Prepared.class),
+  @JsonSubTypes.Type(Event.Committed.class),
+  @JsonSubTypes.Type(Event.Round.class),
+  @JsonSubTypes.Type(Event.Audit.class),
+  @JsonSubTypes.Type(Event.Fault.class),
+  @JsonSubTypes.Type(Event.Failure.class),
+  @JsonSubTypes.Type(Event.ConflictList.class),
+  @JsonSubTypes.Type(Event.DeviceRestore.class),
+  @JsonSubTypes.Type(Event.MarkerInsert.class),
+  @JsonSubTypes.Type(Event.MarkerList.class),
+  @JsonSubTypes.Type(Event.Collection.class),
+  @JsonSubTypes.Type(Event.MigrationAttempt.class)
 })
 sealed interface Event {
   /**
@@ -63,13 +70,23 @@ sealed interface Event {
    *
    * @param privateRowChecksums by device index, the sum of the checksums of its private rows
    * @param heldValues the values and ledger rows that the quarantine lists as held
+   * @param snapshotMillis the time of the latest write in a snapshot that the site has loaded, or 0
    */
   record Audit(
       AuditStage stage,
       Read read,
       List<Long> privateRowChecksums,
       Set<String> heldValues,
-      Set<String> droppedValues)
+      Set<String> droppedValues,
+      long snapshotMillis)
+      implements Event {}
+
+  /**
+   * A {@code migrate} command ended.
+   *
+   * @param sequences those of headquarters, read before any restore could lower them
+   */
+  record MigrationAttempt(int schemaVersion, boolean published, List<Integer> sequences)
       implements Event {}
 
   /**
@@ -109,7 +126,6 @@ sealed interface Event {
   enum AuditStage {
     PINNED,
     FINAL,
-    PREVIOUS_RELEASE,
     REVOKED
   }
 

@@ -9,10 +9,7 @@ import java.util.Set;
 
 /** A site's faults: the given kinds in rotation, at seeded intervals during the load phase. */
 final class FaultSchedule {
-  /**
-   * A site gets these only after its upgrade. Release 0.1.0 cannot join at an upgraded depot, and
-   * breaks promises under the others.
-   */
+  /** A site gets these only after its upgrade. The previous release has known bugs under them. */
   private static final Set<FaultKind> CURRENT_RELEASE_KINDS =
       Set.of(
           FaultKind.EMPTY, FaultKind.FLIPPED_BIT, FaultKind.FILE_RESTORE, FaultKind.CLOCK_OFFSET);
@@ -22,6 +19,7 @@ final class FaultSchedule {
   private final Random random;
   private int kindIndex;
   private long dueMillis;
+  private boolean hasReturnedFault;
 
   FaultSchedule(RecordedSite site, List<FaultKind> kinds, int firstKindIndex) {
     this.site = site;
@@ -30,20 +28,26 @@ final class FaultSchedule {
     random = site.createRandom("faults");
   }
 
+  /** On a slow machine, a scheduled first fault is injected even after the load phase. */
+  boolean isFinished() {
+    return (hasReturnedFault || dueMillis == 0) && site.timeline().hasReached(1);
+  }
+
   /** Returns the fault that is due. The next interval starts at the following call. */
   Optional<FaultKind> pollFault() {
     long nowMillis = site.timeline().getTimeMillis();
-    if (!site.timeline().isLoadRunning()) {
+    if (isFinished()) {
       return Optional.empty();
     }
     if (dueMillis == 0) {
       dueMillis =
           nowMillis + (long) (site.plan().faultIntervalSeconds() * random.nextDouble(500, 1500));
     }
-    if (nowMillis < dueMillis) {
+    if (nowMillis < dueMillis && site.timeline().isLoadRunning()) {
       return Optional.empty();
     }
     dueMillis = 0;
+    hasReturnedFault = true;
     FaultKind kind = kinds.get(kindIndex++ % kinds.size());
     boolean isUnsupported =
         site.runner().usesPreviousRelease() && CURRENT_RELEASE_KINDS.contains(kind);

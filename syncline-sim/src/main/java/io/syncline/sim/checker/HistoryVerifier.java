@@ -40,6 +40,7 @@ final class HistoryVerifier {
   private final SharedRowModel model = new SharedRowModel();
   private final ConflictAccounting conflicts = new ConflictAccounting();
   private final Set<String> restoreMarkers = new HashSet<>();
+  private final DroppedValueRule droppedValueRule = new DroppedValueRule();
   private final Report report = new Report();
   private @Nullable Audit referenceAudit;
   private long lastCommitMillis;
@@ -76,7 +77,7 @@ final class HistoryVerifier {
     List<Event> events = eventsBySite.apply(CheckPlan.getDeviceName(author));
     List<Transaction> transactions = Transaction.listCommitted(author, events);
     transactionsByAuthor.add(transactions);
-    conflicts.addTransactions(transactions, events, plan.previousLauncher() != null);
+    conflicts.addTransactions(transactions, events);
     for (Transaction transaction : transactions) {
       model.addTransaction(transaction);
       report.addCount("transactions", 1);
@@ -90,6 +91,8 @@ final class HistoryVerifier {
         lastCommitMillis = Math.max(lastCommitMillis, committed.timeMillis());
       } else if (event instanceof Event.MarkerInsert insert) {
         restoreMarkers.add(insert.marker());
+      } else if (event instanceof Event.DeviceRestore restore) {
+        droppedValueRule.recordRestore(author, restore);
       }
     }
   }
@@ -125,6 +128,9 @@ final class HistoryVerifier {
     }
 
     void checkEvent(Event event) {
+      if (siteName.equals(CheckPlan.getDepotName(0))) {
+        droppedValueRule.recordHeadquartersEvent(event);
+      }
       if (event instanceof Read read) {
         checkRead(read, BulkWorkload.SAMPLE_STRIDE);
       } else if (event instanceof Prepared prepared) {
@@ -176,9 +182,7 @@ final class HistoryVerifier {
       AuditStage expectedStage =
           deviceIndex == CheckPlan.REVOKED_DEVICE || isRevokedDepot
               ? AuditStage.REVOKED
-              : plan.keepsPreviousRelease(deviceIndex)
-                  ? AuditStage.PREVIOUS_RELEASE
-                  : AuditStage.FINAL;
+              : AuditStage.FINAL;
       if (!auditStages.contains(expectedStage)) {
         report.addViolation(
             Rule.PROGRESS,
@@ -214,6 +218,7 @@ final class HistoryVerifier {
     private void checkRead(Read read, int bulkStride) {
       report.addCount("reads", 1);
       firstReads.putIfAbsent(read.schemaVersion(), read);
+
       for (int author = 0; author < plan.deviceCount(); author++) {
         int sequence = read.sequences().get(author);
         int rowCount = read.ledgerRowCounts().get(author);
@@ -306,10 +311,9 @@ final class HistoryVerifier {
         }
         return;
       }
-      if (audit.stage() == AuditStage.PREVIOUS_RELEASE) {
-        return;
-      }
-      EditAccounting accounting = new EditAccounting(siteName, audit, firstReads, report);
+
+      EditAccounting accounting =
+          new EditAccounting(siteName, audit, firstReads, droppedValueRule, report);
       IntStream.range(0, plan.deviceCount())
           .forEach(author -> accounting.checkAuthor(author, transactionsByAuthor.get(author)));
       if (audit.stage() == AuditStage.FINAL) {

@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "local",
     description = "Runs a whole check on this machine. Exits with 1 if a promise was broken.")
-final class LocalCommand implements Callable<Integer> {
+public final class LocalCommand implements Callable<Integer> {
   private static final String LOOPBACK_HOST = "127.0.0.1";
 
   @Parameters(
@@ -59,7 +59,7 @@ final class LocalCommand implements Callable<Integer> {
   }
 
   /** Avoids the ephemeral range, where another socket could take the port of a killed depot. */
-  static List<String> findFreeAddresses(int count) {
+  public static List<String> findFreeAddresses(int count) {
     return new Random()
         .ints(1000, 20_000, 30_000)
         .distinct()

@@ -1,6 +1,7 @@
 package io.syncline.sim.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.checker.Event.Audit;
 import io.syncline.sim.checker.Event.AuditStage;
 import io.syncline.sim.checker.Event.Failure;
@@ -8,7 +9,6 @@ import io.syncline.sim.checker.Event.Fault;
 import io.syncline.sim.checker.Event.FaultKind;
 import io.syncline.sim.checker.Event.Read;
 import io.syncline.sim.simulation.fleet.ReferenceRow;
-import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +84,7 @@ record RecordedSite(
   }
 
   /** Creates the site unless it exists. */
-  void joinFleet(String... options) throws IOException, InterruptedException {
+  void bootstrapSite(String... options) throws IOException, InterruptedException {
     if (!Files.exists(directory) || runner.runCommand("status", directory) != 0) {
       Path credentials = planDirectory.resolve("credentials").resolve(name + ".credentials");
       retryCommand(
@@ -100,11 +100,18 @@ record RecordedSite(
 
   /** Returns empty after a lock timeout. */
   Optional<Read> recordRead() throws IOException, SQLException {
+    Optional<Read> read = tryRead();
+    if (read.isPresent()) {
+      log.appendEvent(read.get());
+    }
+    return read;
+  }
+
+  /** Returns empty after a lock timeout. */
+  Optional<Read> tryRead() throws SQLException {
     try (SiteClient client = openClient(false)) {
       client.executeSql("BEGIN");
-      Read read = client.readState(timeline, BulkWorkload.SAMPLE_STRIDE);
-      log.appendEvent(read);
-      return Optional.of(read);
+      return Optional.of(client.readState(timeline, BulkWorkload.SAMPLE_STRIDE));
     } catch (SQLException e) {
       if (SiteClient.isLockTimeout(e)) {
         return Optional.empty();
@@ -138,7 +145,8 @@ record RecordedSite(
           client.readState(timeline, 1),
           client.computePrivateRowChecksums(),
           quarantine.heldValues(),
-          quarantine.droppedValues());
+          quarantine.droppedValues(),
+          client.readSnapshotMillis());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.sim.checker;
 
+import io.syncline.core.row.Timestamp;
 import io.syncline.sim.checker.Event.BulkRows;
 import io.syncline.sim.checker.Event.Read;
 import java.nio.file.Path;
@@ -139,6 +140,16 @@ final class SiteClient implements AutoCloseable {
       }
     }
     return markers;
+  }
+
+  /** Returns the time of the latest write in a snapshot that the site has loaded, or 0. */
+  long readSnapshotMillis() throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT value FROM _syncline_meta WHERE name = 'loaded_snapshot_clock'")) {
+      return rows.next() ? Timestamp.toEpochMillis(rows.getLong(1)) : 0;
+    }
   }
 
   private int readSchemaVersion() throws SQLException {

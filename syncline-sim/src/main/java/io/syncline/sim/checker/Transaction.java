@@ -43,6 +43,11 @@ record Transaction(
         || latestMillis + CLOCK_TOLERANCE_MILLIS < other.earliestMillis;
   }
 
+  /** Whether each timestamp of this transaction is certainly after {@code epochMillis}. */
+  boolean isStampedAfter(long epochMillis) {
+    return epochMillis + CLOCK_TOLERANCE_MILLIS < earliestMillis;
+  }
+
   /**
    * Returns a device's committed transactions in order. An attempt that was rolled back is replaced
    * by the next attempt, which has the same sequence.

@@ -11,7 +11,7 @@ import io.syncline.sim.model.DerivedColumn;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -105,7 +105,7 @@ final class ConflictChecker {
     updateTimestamps(site, outbox).forEach(tracked -> sealedEdits.put(tracked.edit, tracked));
     unsealedEdits.remove(site);
 
-    if (Horizon.readHorizon(site.getReplica().getDatabase()).clock() > 0) {
+    if (GarbageCollectionHorizon.readHorizon(site.getReplica().getDatabase()).clock() > 0) {
       outbox.forEach(edit -> collectedRowIds.add(edit.rowId()));
     }
   }

@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Checks that the quarantine lists the values that reached a site after their column's drop. */
+/**
+ * Checks that the quarantine lists the late values that reached a site after their column's drop.
+ */
 final class DroppedValueChecker {
   private final PublishedSchema schema;
 
@@ -53,6 +55,11 @@ final class DroppedValueChecker {
         for (int columnId : findDroppedColumnIds(batch, arrivalVersion)) {
           batch.edits().stream()
               .filter(edit -> isLatestWrite(edit, columnId, editsByRow))
+              .filter(
+                  edit ->
+                      edit.kind() != Edit.Kind.INSERT
+                          || !SqlValue.NULL.equals(edit.values().get(columnId)))
+              .filter(edit -> isLate(replica, batch, edit, columnId))
               .forEach(
                   edit ->
                       expectedWrites.add(
@@ -67,6 +74,20 @@ final class DroppedValueChecker {
               listDroppedWrites(replica), expectedWrites));
     }
     return expectedWrites.size();
+  }
+
+  /** Returns whether headquarters lacked {@code edit} when it dropped {@code columnId}. */
+  private boolean isLate(Replica replica, SealedBatch batch, Edit edit, int columnId) {
+    int version = batch.batch().header().schemaVersion() + 1;
+    while (!findDroppedColumnIds(batch, version).contains(columnId)) {
+      version++;
+    }
+    return replica
+        .getSchema()
+        .findMigration(version)
+        .orElseThrow()
+        .getResidualEffects()
+        .isLate(edit.time().siteId(), batch.batch().header().minClock());
   }
 
   private List<Integer> findDroppedColumnIds(SealedBatch batch, int arrivalVersion) {

@@ -2,10 +2,10 @@ package io.syncline.sim.history;
 
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.planner.plan.MigrationPlanner;
+import io.syncline.planner.publish.Adoption;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.plan.MigrationPlanner;
-import io.syncline.storage.schema.publish.Adoption;
-import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;

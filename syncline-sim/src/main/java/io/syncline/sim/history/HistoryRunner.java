@@ -7,7 +7,7 @@ import io.syncline.sim.model.EditTime;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.report.Digest;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,8 +111,8 @@ final class HistoryRunner {
             .filter(batch -> authorIds.contains(batch.batch().header().siteId()))
             .toList(),
         random);
-    Horizon target =
-        new Horizon(
+    GarbageCollectionHorizon target =
+        new GarbageCollectionHorizon(
             random.nextBoolean(70)
                 ? Long.MAX_VALUE
                 : SealedBatch.findMaxClock(random.chooseSubset(allBatches.getBatches(), 50)),

@@ -9,18 +9,18 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.history.UnsealedEdits.SeenClocks;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.Replica;
-import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.Quarantine;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryRestoration;
-import io.syncline.storage.row.Horizon;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -153,7 +153,7 @@ final class ModeledSite implements AutoCloseable {
   }
 
   private void recordArrivals(List<SealedBatch> batches) {
-    HeldBatches held = new HeldBatches(getReplica().getDatabase());
+    QuarantinedBatchStore held = new QuarantinedBatchStore(getReplica().getDatabase());
     List<SealedBatch> heldBatches =
         received.getBatches().stream()
             .filter(batch -> held.contains(batch.batch().hash()))
@@ -233,10 +233,12 @@ final class ModeledSite implements AutoCloseable {
     return unsealed.isEmpty() ? List.of() : unsealed.readEdits(getReplica(), hadClockError);
   }
 
-  void collectClocks(Horizon target) {
+  void collectClocks(GarbageCollectionHorizon target) {
     runAfterAudit(() -> log.addCount(Counter.COLLECTED_CLOCKS, driver.collectClocks(target)));
     removedClock =
-        Math.max(removedClock, Horizon.readHorizon(getReplica().getDatabase()).clock() - 1);
+        Math.max(
+            removedClock,
+            GarbageCollectionHorizon.readHorizon(getReplica().getDatabase()).clock() - 1);
   }
 
   /** Returns whether {@code source} could supply the clocks. */
@@ -352,7 +354,7 @@ final class ModeledSite implements AutoCloseable {
     Set<Hash> deferredHashes = version == latestVersion ? Set.of() : findDeferredHashes();
     Set<RowId> unsealedRowIds = readUnsealedEdits().stream().map(Edit::rowId).collect(toSet());
 
-    HeldBatches held = new HeldBatches(getReplica().getDatabase());
+    QuarantinedBatchStore held = new QuarantinedBatchStore(getReplica().getDatabase());
     Predicate<SealedBatch> isBlocked =
         batch ->
             deferredHashes.contains(batch.batch().hash())
@@ -437,7 +439,7 @@ final class ModeledSite implements AutoCloseable {
             version);
     return received.getBatches().stream()
         .map(SealedBatch::batch)
-        .filter(Horizon.readHorizon(database)::excludesBatch)
+        .filter(GarbageCollectionHorizon.readHorizon(database)::excludesBatch)
         .map(Batch::hash)
         .filter(heldHashes::contains)
         .collect(toSet());

@@ -1,15 +1,15 @@
 package io.syncline.sim.history;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.sim.model.DerivedColumn;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.SqlValue;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.plan.MigrationPlanner;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,15 +3,15 @@ package io.syncline.sim.history;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.merge.WriterMode;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -111,7 +111,7 @@ final class ReplicaDriver implements AutoCloseable {
    * Moves the horizon toward {@code target}, compacts, and returns the number of deleted row
    * clocks.
    */
-  long collectClocks(Horizon target) {
+  long collectClocks(GarbageCollectionHorizon target) {
     long clockCount = countClocks();
     replica.runWithoutFsync(
         () -> {

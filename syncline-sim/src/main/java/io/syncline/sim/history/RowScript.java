@@ -1,9 +1,9 @@
 package io.syncline.sim.history;
 
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.sim.model.SqlValue;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;

@@ -2,10 +2,10 @@ package io.syncline.sim.history;
 
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.model.ReferenceModel;
 import io.syncline.sim.model.RowId;
 import io.syncline.sim.model.SqlValue;
-import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -125,7 +125,7 @@ final class TableGenerator {
     String clause = column.formatDefinition(isStrict);
     if (random.nextBoolean(10)) {
       draft.markReferenced(column.id());
-      clause += " UNIQUE" + chooseConflictClause(25);
+      clause += " UNIQUE" + chooseConflictClause(25).replaceAll("REPLACE|IGNORE", "ABORT");
     }
     columnClauses.add(clause);
   }

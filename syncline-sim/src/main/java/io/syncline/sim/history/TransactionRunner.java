@@ -1,10 +1,10 @@
 package io.syncline.sim.history;
 
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.sim.history.HistoryLog.Counter;
 import io.syncline.sim.history.StatementGenerator.GeneratedStatement;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,16 +7,17 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.RowId;
 import io.syncline.storage.Replica;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.UnsealedEdit;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,13 +110,19 @@ final class UnsealedEdits {
               "the outbox changed after the audit: %s, expected %s", edits, editsBySequence));
     }
     long previousClock = 0;
-    Map<RowId, Long> clocksByRow = new HashMap<>();
+    Map<RowId, List<Edit>> editsByRow = new HashMap<>();
     for (Map.Entry<Long, Edit> entry : edits.entrySet()) {
       AuditedEdit audited = Objects.requireNonNull(editsBySequence.get(entry.getKey()));
       Edit edit = entry.getValue();
-      checkEdit(
-          edit, audited, previousClock, clocksByRow.getOrDefault(edit.rowId(), 0L), hadClockError);
-      clocksByRow.put(edit.rowId(), edit.time().clock());
+      List<Edit> rowEdits = editsByRow.computeIfAbsent(edit.rowId(), id -> new ArrayList<>());
+      long rowClock =
+          rowEdits.stream()
+              .filter(earlier -> mustFollow(edit, earlier))
+              .mapToLong(earlier -> earlier.time().clock())
+              .max()
+              .orElse(0);
+      checkEdit(edit, audited, previousClock, rowClock, hadClockError);
+      rowEdits.add(edit);
       previousClock = Math.max(previousClock, edit.time().clock());
     }
     if (edits.values().stream().map(Edit::time).distinct().count() != edits.size()) {
@@ -168,6 +175,26 @@ final class UnsealedEdits {
     }
   }
 
+  /** A repair may precede an UPDATE that its site made later, unless it corrects that UPDATE. */
+  private static boolean mustFollow(Edit edit, Edit earlier) {
+    return earlier.kind() != Edit.Kind.UPDATE
+        || edit.kind() == Edit.Kind.DELETE
+        || (edit.kind() == Edit.Kind.UPDATE
+            && !Collections.disjoint(edit.values().keySet(), earlier.values().keySet()));
+  }
+
+  /** Returns whether {@code effect} changed the existence of the row, or a cell of an UPDATE. */
+  private static boolean changesTargetOf(Edit edit, StatementEffect effect) {
+    var before = effect.before().rows().get(edit.rowId());
+    var after = effect.after().rows().get(edit.rowId());
+    if (before == null || after == null) {
+      return (before == null) != (after == null);
+    }
+    return edit.kind() == Edit.Kind.UPDATE
+        && edit.values().keySet().stream()
+            .anyMatch(columnId -> !Objects.equals(before.get(columnId), after.get(columnId)));
+  }
+
   private static long getMinWallClock(AuditedEdit audited) {
     return Timestamp.toClock(audited.changeMillis().orElse(audited.wallMillis()));
   }
@@ -178,11 +205,7 @@ final class UnsealedEdits {
     }
     return OptionalLong.of(
         unauditedEffects.stream()
-            .filter(
-                effect ->
-                    !Objects.equals(
-                        effect.before().rows().get(edit.rowId()),
-                        effect.after().rows().get(edit.rowId())))
+            .filter(effect -> changesTargetOf(edit, effect))
             .mapToLong(StatementEffect::wallMillis)
             .reduce(0, (earlier, later) -> later));
   }
@@ -215,17 +238,17 @@ final class UnsealedEdits {
     String sql =
         Text.format(
             "SELECT sequence, operation, %s FROM %s WHERE %s >= %d AND sequence <= ? ORDER BY sequence DESC",
-            OutboxSql.listSlots(RecordKind.SLOT_COUNT),
+            OutboxSql.listSlots(OutboxRecordKind.SLOT_COUNT),
             OutboxSql.TABLE,
-            RecordKind.KIND_SQL,
-            RecordKind.INSERT_START.code);
+            OutboxRecordKind.KIND_SQL,
+            OutboxRecordKind.INSERT_START.code);
     long startSequence = 0;
     int unfinishedCount = 0;
     try (Statement records = replica.getDatabase().prepare(sql)) {
       records.bindAll(maxSequence);
       while (records.step()) {
-        Table table = catalog.getTable(RecordKind.getId(records.getLong(1)));
-        boolean isStart = RecordKind.fromOperation(records.getLong(1)).isStart();
+        Table table = catalog.getTable(OutboxRecordKind.getId(records.getLong(1)));
+        boolean isStart = OutboxRecordKind.fromOperation(records.getLong(1)).isStart();
         int keyIndex = isStart ? 3 : 2;
         List<Value> key =
             IntStream.range(keyIndex, keyIndex + table.getKeyColumns().size())

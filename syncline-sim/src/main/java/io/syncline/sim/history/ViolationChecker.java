@@ -3,11 +3,11 @@ package io.syncline.sim.history;
 import static java.util.stream.Collectors.toCollection;
 
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.model.SqlValue;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.Violation;
-import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -10,6 +10,8 @@ import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.depot.DepotStats;
+import io.syncline.sync.security.SiteIdentity;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +117,7 @@ final class Drain {
   }
 
   private Optional<String> findObstacle() {
-    Observation previous = null;
+    List<Observation> observations = new ArrayList<>();
     for (SimulatedSite site : injector.getMembers()) {
       if (!site.isRunning() || !site.hasReplica()) {
         return Optional.of(site + " has not started");
@@ -145,12 +147,28 @@ final class Drain {
         return Optional.of(site + " has a flipped bit");
       }
       Observation observation = recorder.observeReplica(site);
-      if (previous != null
-          && (!previous.editIds().equals(observation.editIds())
-              || previous.schemaVersion() != observation.schemaVersion())) {
-        return Optional.of(site + " differs from " + previous.hostName());
+      SiteIdentity identity = site.getCredentials().getIdentity();
+      if (fleet
+          .getHeadquarters()
+          .findSite()
+          .filter(
+              headquarters ->
+                  !headquarters
+                      .getControlStore()
+                      .getView()
+                      .getSubscription(identity)
+                      .equals(observation.subscription()))
+          .isPresent()) {
+        return Optional.of(site + " still holds " + observation.subscription());
       }
-      previous = observation;
+      for (Observation other : observations) {
+        if (!other.findMissingEdits(observation.editIds()).isEmpty()
+            || !observation.findMissingEdits(other.editIds()).isEmpty()
+            || other.schemaVersion() != observation.schemaVersion()) {
+          return Optional.of(site + " differs from " + other.hostName());
+        }
+      }
+      observations.add(observation);
     }
     return Optional.empty();
   }

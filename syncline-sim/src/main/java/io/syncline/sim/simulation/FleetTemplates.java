@@ -5,6 +5,7 @@ import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.MigrationGenerator;
+import io.syncline.sim.simulation.workload.WorkloadPartitions;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.security.Role;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,11 +33,17 @@ final class FleetTemplates {
 
   private final Path directory;
   private final @Nullable PreviousRelease previousRelease;
+  private final boolean isPartitioned;
   private final Map<Path, List<String>> siteNamesByTemplate = new ConcurrentHashMap<>();
 
-  FleetTemplates(Path directory, @Nullable PreviousRelease previousRelease) {
+  FleetTemplates(Path directory, @Nullable PreviousRelease previousRelease, boolean isPartitioned) {
+    this.isPartitioned = isPartitioned;
     this.previousRelease = previousRelease;
     this.directory = directory;
+  }
+
+  boolean isPartitioned() {
+    return isPartitioned;
   }
 
   /** Adds the sites of a template to an empty {@code fleet}. They are down. */
@@ -67,13 +75,25 @@ final class FleetTemplates {
         .toList();
   }
 
-  private static void createFleet(Path template, Map<String, Role> rolesByName) {
+  private void createFleet(Path template, Map<String, Role> rolesByName) {
     try (SimulatedFleet fleet = new SimulatedFleet(template, SEED, SyncSettings.DEFAULT)) {
-      fleet.createHeadquarters(SCHEMA_SQL).getDatabase().execute(ReferenceRow.INSERT_SQL);
+      SimulatedSite headquarters =
+          isPartitioned
+              ? fleet.createPartitionedHeadquarters(
+                  WorkloadPartitions.convertDefinitions(MigrationGenerator.INITIAL_SCHEMA)
+                      + ReferenceRow.CREATE_SQL,
+                  WorkloadPartitions.REGIONS)
+              : fleet.createHeadquarters(SCHEMA_SQL);
+      Random random = new Random(rolesByName.size());
+      headquarters.getDatabase().execute(ReferenceRow.INSERT_SQL);
       rolesByName.forEach(
           (name, role) -> {
             SimulatedSite site = fleet.addSite(name, role);
             if (!role.isDepot()) {
+              if (isPartitioned) {
+                fleet.awaitResult(
+                    fleet.subscribeDevice(name, WorkloadPartitions.generateSubscription(random)));
+              }
               fleet.awaitResult(site.sync());
             }
           });

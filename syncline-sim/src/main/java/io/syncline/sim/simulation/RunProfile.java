@@ -32,7 +32,7 @@ record RunProfile(
           Fault.REVOCATION_ROLLBACK,
           Fault.FLIPPED_BIT);
 
-  static RunProfile generateProfile(RandomGenerator random) {
+  static RunProfile generateProfile(RandomGenerator random, boolean isPartitioned) {
     int depotCount = chooseValue(random, 1, 2, 2, 3, 3, 3, 4, 5);
     double faultProbability = random.nextDouble(0.15, 0.6);
     List<Fault> faults = new ArrayList<>();
@@ -44,6 +44,12 @@ record RunProfile(
     boolean losesOnlyDepot = depotCount == 1 && faults.contains(Fault.HEADQUARTERS_RESTORE);
     if (losesOnlyDepot) {
       faults.removeAll(DEVICE_LOSSES);
+    }
+    // No subscribed device has all the blocks of a migration, so a sole depot has their only copy.
+    if (isPartitioned
+        && depotCount == 1
+        && (losesOnlyDepot || faults.contains(Fault.SINGLE_FILE_RESTORE))) {
+      faults.remove(Fault.MIGRATION);
     }
     SyncSettings.Builder settings =
         SyncSettings.DEFAULT.toBuilder()

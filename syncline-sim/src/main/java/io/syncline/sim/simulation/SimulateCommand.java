@@ -61,8 +61,13 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
       names = "--previous-release",
       paramLabel = "DIR",
       description =
-          "Start every site on the release 0.1.0 that is built in DIR, and upgrade them during each run.")
+          "Start every site on the release 0.3.0 that is built in DIR, and upgrade them during each run.")
   @Nullable Path previousHome;
+
+  @Option(
+      names = "--partitioned",
+      description = "Run fleets with three regions, and change the devices' subscriptions.")
+  boolean isPartitioned;
 
   @Mixin ScratchOption scratch = new ScratchOption();
 
@@ -88,11 +93,18 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
     if (seedCount < 1 || threadCount < 1) {
       throw new ParameterException(spec.commandLine(), "--seeds and --threads must be at least 1");
     }
+    if (isPartitioned && previousHome != null) {
+      throw new ParameterException(
+          spec.commandLine(), "release 0.3.0 has no partitions; omit --previous-release");
+    }
     Path directory = scratch.createDirectory();
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     try {
       Simulator simulator =
-          new Simulator(directory, previousHome == null ? null : new PreviousRelease(previousHome));
+          new Simulator(
+              directory,
+              previousHome == null ? null : new PreviousRelease(previousHome),
+              isPartitioned);
       Callable<Object> task = Executors.callable(() -> runSeeds(simulator));
       for (Future<Object> worker : executor.invokeAll(Collections.nCopies(threadCount, task))) {
         worker.get();

@@ -1,5 +1,6 @@
 package io.syncline.sim.simulation;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.sim.simulation.check.HistoryRecorder;
 import io.syncline.sim.simulation.check.Violation;
 import io.syncline.sim.simulation.fault.Fault;
@@ -10,6 +11,7 @@ import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
 import io.syncline.sim.simulation.runtime.Trace;
 import io.syncline.sim.simulation.workload.VersionRows;
+import io.syncline.sim.simulation.workload.WorkloadPartitions;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Futures;
@@ -23,6 +25,7 @@ import java.util.random.RandomGenerator;
 /** One seed: random commits, rounds and faults, then a period without faults, then the checks. */
 final class Simulation implements SiteListener {
   private static final double FAULT_END_PROBABILITY = 0.08;
+  private static final int STEPS_PER_SUBSCRIPTION_CHANGE = 15;
   private static final List<Integer> MAX_STEP_DELAYS_MILLIS =
       List.of(5, 50, 50, 300, 300, 1_500, 6_000);
 
@@ -32,10 +35,10 @@ final class Simulation implements SiteListener {
   private final SimulatedFleet fleet;
   private final HistoryRecorder recorder;
 
-  Simulation(long seed, Path directory) {
+  Simulation(long seed, Path directory, boolean isPartitioned) {
     this.seed = seed;
     random = new SplittableRandom(~seed);
-    profile = RunProfile.generateProfile(random);
+    profile = RunProfile.generateProfile(random, isPartitioned);
     fleet = new SimulatedFleet(directory, seed, profile.settings());
     recorder = new HistoryRecorder(fleet);
   }
@@ -46,7 +49,7 @@ final class Simulation implements SiteListener {
         fleet) {
       templates.populateFleet(fleet, profile.depotCount(), profile.deviceCount());
       trace.recordStep(profile.toString());
-      runFleet();
+      runFleet(templates.isPartitioned() && seed % 2 == 0);
     } catch (RuntimeException e) {
       recorder.recordFailure("the run", e);
     }
@@ -72,13 +75,16 @@ final class Simulation implements SiteListener {
     }
   }
 
-  private void runFleet() {
+  private void runFleet(boolean changesSubscriptions) {
     long startMillis = fleet.getScheduler().getEpochMillis();
     fleet.setListener(this);
     FaultInjector injector = new FaultInjector(fleet, recorder);
     injector.startSites();
     fleet.getScheduler().runFor(random.nextInt(2_000));
     for (int stepIndex = 0; stepIndex < profile.stepCount(); stepIndex++) {
+      if (changesSubscriptions && random.nextInt(STEPS_PER_SUBSCRIPTION_CHANGE) == 0) {
+        changeSubscription();
+      }
       runStep(injector);
       int maxDelayMillis =
           MAX_STEP_DELAYS_MILLIS.get(random.nextInt(MAX_STEP_DELAYS_MILLIS.size()));
@@ -115,6 +121,20 @@ final class Simulation implements SiteListener {
       if (injector.injectFault(fault)) {
         recorder.getHistory().addToCounter("fault " + fault, 1);
       }
+    }
+  }
+
+  private void changeSubscription() {
+    if (fleet.getHeadquarters().isRunning()) {
+      List<SimulatedSite> devices =
+          fleet.getSites().stream().filter(site -> !site.isDepot()).toList();
+      String name = devices.get(random.nextInt(devices.size())).getSiteName();
+      Subscription subscription = WorkloadPartitions.generateSubscription(random);
+      fleet.getScheduler().getTrace().recordStep("subscribe " + name + " to " + subscription);
+      Futures.handleOutcome(
+          fleet.subscribeDevice(name, subscription),
+          depotCount -> recorder.getHistory().addToCounter("subscription changes", 1),
+          failure -> recorder.recordIfUnexpected("subscribe " + name, failure));
     }
   }
 

@@ -14,23 +14,23 @@ public final class Simulator {
 
   /** The caller deletes {@code directory}. One in a RAM file system makes fsync free. */
   public Simulator(Path directory) {
-    this(directory, null);
+    this(directory, null, false);
   }
 
   /**
    * Each fleet starts under {@code previousRelease}, if there is one, and is upgraded during its
    * run.
    */
-  Simulator(Path directory, @Nullable PreviousRelease previousRelease) {
+  Simulator(Path directory, @Nullable PreviousRelease previousRelease, boolean isPartitioned) {
     this.directory = directory;
-    templates = new FleetTemplates(directory, previousRelease);
+    templates = new FleetTemplates(directory, previousRelease, isPartitioned);
   }
 
   /** Returns the same result for the same {@code seed} and code. */
   public RunResult runSeed(long seed) {
     Path runDirectory = directory.resolve("run-" + runCount.incrementAndGet());
     try {
-      return new Simulation(seed, runDirectory).runAndCheck(templates);
+      return new Simulation(seed, runDirectory, templates.isPartitioned()).runAndCheck(templates);
     } finally {
       DurableFiles.deleteRecursively(runDirectory);
     }

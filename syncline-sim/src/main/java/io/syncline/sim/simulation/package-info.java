@@ -1,5 +1,5 @@
 /**
  * The deterministic simulator: it runs the production nodes under a seed, injects faults, and
- * checks the promises. See {@code docs/testing-simulator.md}.
+ * checks the promises. See {@code docs/internals/testing-simulator.md}.
  */
 package io.syncline.sim.simulation;

@@ -1,6 +1,14 @@
 package io.syncline.sim.storm;
 
+import io.syncline.sim.bench.FleetBuilder;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.control.CredentialsFile;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Site;
+import io.syncline.sync.snapshot.TransferProgress;
+import io.syncline.sync.transport.NettyRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,13 +19,23 @@ import java.util.List;
  * of it from before the last two migrations, and every site's credentials.
  */
 record Bundle(Path directory) {
-  static final String DEPOT = "depot";
-  static final String LAPTOP = "laptop";
-  static final String UNCONTENDED_LAPTOP = "lone";
+  static String getDepotName(int depotIndex) {
+    return depotIndex == 0 ? "headquarters" : "depot" + depotIndex;
+  }
 
-  /** Returns the second, equal fleet of the lone syncs. Its headquarters has logged the backlog. */
-  Bundle getUncontendedBundle() {
-    return new Bundle(directory.resolve(UNCONTENDED_LAPTOP));
+  static String getLaptopName(int laptopIndex) {
+    return "laptop" + laptopIndex;
+  }
+
+  /** Creates the site {@code name} with empty tables. */
+  Site joinSite(NettyRuntime runtime, String name, Path siteDirectory) {
+    DurableFiles.deleteRecursively(siteDirectory);
+    return Futures.awaitResult(
+        SiteBootstrapper.bootstrapSite(
+            runtime.createEnvironment(FleetBuilder.SETUP_CLOCK),
+            siteDirectory,
+            readCredentials(name),
+            new BootstrapOptions(null, getSnapshotFile(), TransferProgress.NONE)));
   }
 
   Path getHeadquartersDirectory() {

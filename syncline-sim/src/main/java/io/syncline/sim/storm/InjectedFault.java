@@ -1,7 +1,6 @@
 package io.syncline.sim.storm;
 
 import io.syncline.core.SynclineException;
-import io.syncline.sim.storm.StormRecords.SyncRecord;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,7 +26,7 @@ record InjectedFault(Set<Integer> depotIndexes, long startMillis, long endMillis
         Long.parseLong(matcher.group(3)) * 1000);
   }
 
-  boolean affectsSync(int homeDepotIndex, SyncRecord sync) {
+  boolean affectsSync(int homeDepotIndex, LaptopTimes sync) {
     return depotIndexes.contains(homeDepotIndex)
         && sync.connectMillis() <= endMillis
         && sync.connectMillis() + sync.backlogSeconds() * 1000 >= startMillis;

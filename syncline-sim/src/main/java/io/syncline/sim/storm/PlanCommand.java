@@ -1,13 +1,11 @@
 package io.syncline.sim.storm;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.sim.bench.FleetBuilder;
+import io.syncline.sim.bench.ResultLine;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.Workload;
-import io.syncline.storage.Replica;
-import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
@@ -17,15 +15,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Creates the fleet with empty tables, and writes what the machines need to a small bundle. */
 @Command(
     name = "plan",
-    description = "Creates the fleet and writes the bundle that every machine needs.")
+    description =
+        "Creates the fleet, writes the bundle that every machine needs, and prints when each measured laptop connects.")
 final class PlanCommand implements Callable<Integer> {
+  /** The backlog has 540,000 edits, which is no multiple of a part of the pull. */
+  static final int DEFAULT_WRITER_COUNT = 27;
+
+  @Spec private CommandSpec specification;
+
   @Option(
       names = "--bundle",
       required = true,
@@ -38,21 +44,31 @@ final class PlanCommand implements Callable<Integer> {
       required = true,
       split = ",",
       paramLabel = "HOST:PORT",
-      description =
-          "Addresses of the depots; the first is headquarters. The lone syncs use the next ports.")
+      description = "Addresses of the depots; the first is headquarters.")
   private List<String> depotAddresses;
 
-  @Option(names = "--laptops", required = true, description = "Number of laptops.")
+  @Option(
+      names = "--laptops",
+      required = true,
+      description =
+          "Number of laptops. One per depot and two more are measured, and the others are simulated.")
   private int laptopCount;
 
   @Option(
-      names = "--simulated-laptops",
-      description =
-          "Further laptops without a replica, whose edits follow the backlog in the log of headquarters from the start (default: 0).")
-  private int simulatedLaptopCount;
+      names = "--client-machines",
+      description = "Number of machines for the simulated laptops (default: 1).")
+  private int clientMachineCount = 1;
 
-  @Option(names = "--machines", required = true, description = "Number of laptop machines.")
-  private int machineCount;
+  @Option(
+      names = "--backlog-writers",
+      description = "Authors of the backlog, each with a week's edits (default: 27).")
+  private int writerCount = DEFAULT_WRITER_COUNT;
+
+  @Option(
+      names = "--window",
+      paramLabel = "SECONDS",
+      description = "Period over which the laptops connect (default: 600).")
+  private int windowSeconds = 600;
 
   @Option(
       names = "--scale",
@@ -64,23 +80,27 @@ final class PlanCommand implements Callable<Integer> {
       description = "Earlier edits whose row clocks and tombstones every replica has (default: 0).")
   private long agedEditCount;
 
-  @Option(names = "--seed", description = "Seed of the workload (default: 1).")
+  @Option(
+      names = "--seed",
+      description = "Seed of the workload and the connect times (default: 1).")
   private long seed = 1;
 
   @Override
   public Integer call() throws Exception {
     checkOptions();
-    Bundle bundle = new Bundle(bundleDirectory);
     Workload workload =
         Workload.create(StormPlan.PROFILE, scale, seed, FleetBuilder.computeWeekStartMillis());
-    createFleet(bundle, workload, Address.parse(depotAddresses.get(0)));
-    Bundle uncontendedBundle = bundle.getUncontendedBundle();
-    logBacklog(uncontendedBundle, createFleet(uncontendedBundle, workload, null));
+    StormPlan plan = createFleet(new Bundle(bundleDirectory), workload);
+    for (int laptopIndex = 0; laptopIndex < plan.countMeasuredLaptops(); laptopIndex++) {
+      new ResultLine(Bundle.getLaptopName(laptopIndex))
+          .addField("depot_index", plan.listDepotIndexes(laptopIndex).get(0))
+          .addField("connect_s", plan.drawConnectDelayMillis(laptopIndex) / 1e3)
+          .print(specification.commandLine().getOut());
+    }
     return 0;
   }
 
-  private StormPlan createFleet(Bundle bundle, Workload workload, @Nullable Address address)
-      throws IOException {
+  private StormPlan createFleet(Bundle bundle, Workload workload) throws IOException {
     Path emptyFile = Files.createDirectories(bundle.directory()).resolve("empty.db");
     BaseDatabase.writeSchema(workload, emptyFile, BaseDatabase.DEFAULT_PAGE_SIZE);
     FleetBuilder.adoptDatabase(
@@ -91,38 +111,25 @@ final class PlanCommand implements Callable<Integer> {
       StormPlan plan = enrollSites(bundle, fleet, workload);
       plan.write(bundle.directory());
       fleet.publishMigrations(Workload.LAPTOP_VERSION);
-      if (address != null) {
-        fleet.announceAddress(address);
-      }
+      fleet.announceAddress(Address.parse(depotAddresses.get(0)));
       SnapshotFile.exportSnapshot(fleet.getSite(), bundle.getSnapshotFile());
       return plan;
     }
   }
 
-  /** Also marks the backlog as applied, since nobody reads this headquarters' tables. */
-  private static void logBacklog(Bundle bundle, StormPlan plan) {
-    try (FleetBuilder fleet =
-        new FleetBuilder(
-            plan.createWorkload(), bundle.getHeadquartersDirectory(), FleetBuilder.SETUP_CLOCK)) {
-      fleet.publishMigrations(Workload.LATEST_VERSION);
-      plan.appendBacklog(fleet);
-      try (StreamLog log = StreamLog.open(fleet.getSite().getLogFile(), Clock.SYSTEM);
-          Replica replica = fleet.getSite().openReplica()) {
-        replica.mergeBatches(List.of(), log.getHeads().getOffsets());
-      }
-    }
-  }
-
   private void checkOptions() {
     depotAddresses.forEach(Address::parse);
-    if (laptopCount < depotAddresses.size() + 2
-        || machineCount < 1
-        || machineCount > laptopCount
-        || !(scale > 0)) {
+    if (laptopCount < depotAddresses.size() + 2) {
       throw new SynclineException(
           Text.format(
-              "a storm needs two more laptops than depots, 1 to laptopCount machines and a positive scale; got depotCount=%d, laptopCount=%d, machineCount=%d, scale=%s",
-              depotAddresses.size(), laptopCount, machineCount, scale));
+              "a storm needs two more laptops than depots; got depotCount=%d, laptopCount=%d",
+              depotAddresses.size(), laptopCount));
+    }
+    if (clientMachineCount < 1 || writerCount < 1 || windowSeconds < 1 || !(scale > 0)) {
+      throw new SynclineException(
+          Text.format(
+              "clientMachineCount=%d, writerCount=%d, windowSeconds=%d and scale=%s must be positive",
+              clientMachineCount, writerCount, windowSeconds, scale));
     }
     if (Files.exists(bundleDirectory)) {
       throw new SynclineException(bundleDirectory + " exists; name a new directory for the bundle");
@@ -132,29 +139,42 @@ final class PlanCommand implements Callable<Integer> {
   private StormPlan enrollSites(Bundle bundle, FleetBuilder fleet, Workload workload)
       throws IOException {
     Address headquarters = Address.parse(depotAddresses.get(0));
+    int depotCount = depotAddresses.size();
     bundle.writeCredentials(
-        fleet.enrollSites(Bundle.DEPOT, depotAddresses.size() - 1, Role.DEPOT, headquarters));
-    bundle.writeCredentials(
-        fleet.enrollSites(Bundle.UNCONTENDED_LAPTOP, machineCount, Role.DEVICE, headquarters));
+        fleet.enrollSites(
+            IntStream.range(1, depotCount).mapToObj(Bundle::getDepotName).toList(),
+            Role.DEPOT,
+            List.of(headquarters)));
     List<CredentialsFile> writers =
-        fleet.enrollSites("writer", StormPlan.BACKLOG_WRITER_COUNT, Role.DEVICE, headquarters);
+        fleet.enrollSites("writer", writerCount, Role.DEVICE, headquarters);
+    for (int depotIndex = 0; depotIndex < depotCount; depotIndex++) {
+      bundle.writeCredentials(
+          fleet.enrollSites(
+              IntStream.iterate(
+                      depotIndex, index -> index < laptopCount, index -> index + depotCount)
+                  .mapToObj(Bundle::getLaptopName)
+                  .toList(),
+              Role.DEVICE,
+              StormPlan.listDepotIndexes(depotIndex, depotCount).stream()
+                  .map(depotAddresses::get)
+                  .map(Address::parse)
+                  .toList()));
+    }
     List<CredentialsFile> laptops =
-        fleet.enrollSites(Bundle.LAPTOP, laptopCount, Role.DEVICE, headquarters);
-    bundle.writeCredentials(laptops);
-    List<CredentialsFile> simulatedLaptops =
-        simulatedLaptopCount <= 0
-            ? List.of()
-            : fleet.enrollSites("simulated", simulatedLaptopCount, Role.DEVICE, headquarters);
+        IntStream.range(0, laptopCount)
+            .parallel()
+            .mapToObj(Bundle::getLaptopName)
+            .map(bundle::readCredentials)
+            .toList();
     return new StormPlan(
         scale,
         seed,
         workload.startMillis(),
         agedEditCount,
+        windowSeconds * 1000L,
         depotAddresses,
-        laptopCount,
-        machineCount,
+        clientMachineCount,
         FleetBuilder.listSiteIds(writers),
-        FleetBuilder.listSiteIds(laptops),
-        FleetBuilder.listSiteIds(simulatedLaptops));
+        FleetBuilder.listSiteIds(laptops));
   }
 }

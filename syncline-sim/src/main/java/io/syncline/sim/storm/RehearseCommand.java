@@ -1,15 +1,11 @@
 package io.syncline.sim.storm;
 
-import io.syncline.cli.Main;
-import io.syncline.cli.process.SynclineLauncher;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.bench.Timer;
-import io.syncline.sim.storm.StormRecords.ConvergenceRecord;
-import io.syncline.sync.runtime.Address;
+import io.syncline.sim.checker.LocalCommand;
+import io.syncline.sim.storm.StormRecords.DigestRecord;
+import io.syncline.sim.storm.StormRecords.MilestoneRecord;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,20 +14,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.IntPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Runs every step of a storm on this machine, each depot and laptop machine as a process. */
+/** Runs every step of a storm on this machine, each as a process. */
 @Command(name = "rehearse", description = "Runs a small storm on this machine.")
 final class RehearseCommand implements Callable<Integer> {
   private static final long AGED_EDIT_COUNT = 20_000_000;
-  private static final Duration TIMEOUT = Duration.ofMinutes(30);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   @Spec private CommandSpec specification;
 
@@ -45,11 +39,13 @@ final class RehearseCommand implements Callable<Integer> {
   @Option(names = "--depots", description = "Number of depots (default: 3).")
   private int depotCount = 3;
 
-  @Option(names = "--laptops", description = "Number of laptops (default: 24).")
-  private int laptopCount = 24;
+  @Option(
+      names = "--laptops",
+      description = "Number of laptops, with the simulated ones (default: 75).")
+  private int laptopCount = 75;
 
-  @Option(names = "--machines", description = "Number of laptop processes (default: 2).")
-  private int machineCount = 2;
+  @Option(names = "--backlog-writers", description = "Authors of the backlog (default: 27).")
+  private int writerCount = PlanCommand.DEFAULT_WRITER_COUNT;
 
   @Option(
       names = "--scale",
@@ -60,7 +56,13 @@ final class RehearseCommand implements Callable<Integer> {
       names = "--window",
       paramLabel = "SECONDS",
       description = "Period over which the laptops connect (default: 20).")
-  private double windowSeconds = 20;
+  private long windowSeconds = 20;
+
+  @Option(
+      names = "--lead-time",
+      paramLabel = "SECONDS",
+      description = "Time from the start of the depots to that of the storm (default: 20).")
+  private long leadSeconds = 20;
 
   @Option(
       names = "--kill-depot",
@@ -72,154 +74,124 @@ final class RehearseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Runtime.getRuntime().addShutdownHook(new Thread(this::killProcesses));
-    try {
-      awaitSuccess(
-          startStep(
-              "plan",
-              "--depots",
-              String.join(",", findFreeAddresses()),
-              "--laptops",
-              laptopCount,
-              "--machines",
-              machineCount,
-              "--aged-edits",
-              (long) (scale * AGED_EDIT_COUNT),
-              "--scale",
-              scale));
-      List<Process> depots = startMachines("depot", depotCount, "--sample-millis", 250);
-      startMachines("prepare", machineCount).forEach(RehearseCommand::awaitSuccess);
-      waitForDepots(
-          depots,
-          "were ready",
-          index ->
-              Files.exists(
-                  getOutputDirectory("depot", index).resolve(DepotCommand.READY_FILE_NAME)));
-      runStorm(depots);
-    } finally {
-      killProcesses();
+    if (isDepotKilled && depotCount < 2) {
+      throw new SynclineException(
+          "--kill-depot needs a depot besides headquarters; got depotCount=" + depotCount);
     }
-    StormReport report =
-        new StormReport(
-            StormPlan.read(directory.resolve("bundle")), directory.resolve("output"), faults);
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> processes.forEach(RehearseCommand::killProcessTree)));
+    awaitSuccess(
+        startStep(
+            "plan",
+            List.of(
+                "--depots=" + String.join(",", LocalCommand.findFreeAddresses(depotCount)),
+                "--laptops=" + laptopCount,
+                "--backlog-writers=" + writerCount,
+                "--window=" + windowSeconds,
+                "--aged-edits=" + (long) (scale * AGED_EDIT_COUNT),
+                "--scale=" + scale)));
+    StormPlan plan = StormPlan.read(directory.resolve("bundle"));
+    try {
+      startAllMachines(plan, 0).forEach(RehearseCommand::awaitSuccess);
+      runStorm(plan);
+    } finally {
+      processes.forEach(RehearseCommand::killProcessTree);
+    }
+    StormReport report = new StormReport(plan, directory.resolve("output"), faults);
     Files.writeString(directory.resolve("storm.svg"), report.renderPlot());
     return report.printFigures(specification.commandLine().getOut()) ? 0 : 1;
   }
 
-  private void killProcesses() {
-    processes.forEach(process -> process.destroyForcibly().onExit().join());
-  }
-
-  private void runStorm(List<Process> depots) throws Exception {
-    long startEpochSeconds = System.currentTimeMillis() / 1000 + 8 + (long) (scale * 120);
-    List<Process> machines =
-        startMachines(
-            "laptops",
-            machineCount,
-            "--start-time",
-            startEpochSeconds,
-            "--window",
-            windowSeconds,
-            "--timeout",
-            TIMEOUT.toSeconds());
+  private void runStorm(StormPlan plan) throws Exception {
+    long startEpochSeconds = System.currentTimeMillis() / 1000 + leadSeconds;
+    List<Process> machines = startAllMachines(plan, startEpochSeconds);
     if (isDepotKilled) {
-      long thirdMillis = (long) (windowSeconds * 1000 / 3);
-      Timer.sleepMillis(startEpochSeconds * 1000 + thirdMillis - System.currentTimeMillis());
+      int depotIndex = depotCount - 1;
+      waitUntil(
+          "the last depot had the backlog",
+          machines,
+          () ->
+              StormRecords.hasRecords(
+                  getOutputDirectory("depot", depotIndex), MilestoneRecord.class));
+      MachineCommand.sleepUntilEpochMillis(startEpochSeconds * 1000 + plan.windowMillis() / 3);
       long killMillis = System.currentTimeMillis();
-      depots.remove(depotCount - 1).destroyForcibly().waitFor();
-      Timer.sleepMillis(thirdMillis);
-      depots.add(startMachine("depot", depotCount - 1, "--sample-millis", 250));
-      faults.add(new InjectedFault(Set.of(depotCount - 1), killMillis, System.currentTimeMillis()));
+      killProcessTree(machines.get(depotIndex));
+      Timer.sleepMillis(plan.windowMillis() / 3);
+      machines.set(depotIndex, startMachine("depot", depotIndex, startEpochSeconds));
+      faults.add(new InjectedFault(Set.of(depotIndex), killMillis, System.currentTimeMillis()));
     }
-    machines.forEach(RehearseCommand::awaitSuccess);
-    waitForDepots(
-        depots,
-        "converged",
-        index ->
-            StormRecords.hasRecords(getOutputDirectory("depot", index), ConvergenceRecord.class));
+    waitUntil(
+        "the storm ended",
+        machines,
+        () ->
+            machines.stream().skip(depotCount).noneMatch(Process::isAlive)
+                && IntStream.range(0, depotCount)
+                    .allMatch(
+                        index ->
+                            StormRecords.hasRecords(
+                                getOutputDirectory("depot", index), DigestRecord.class)));
   }
 
-  private void waitForDepots(List<Process> depots, String event, IntPredicate condition)
+  /** Fails as soon as one of {@code machines} has failed. */
+  private void waitUntil(String description, List<Process> machines, BooleanSupplier condition)
       throws Exception {
     Timer.waitUntil(
-        "the depots " + event,
-        TIMEOUT,
-        POLL_INTERVAL,
+        description,
+        TIMEOUT.plusSeconds(leadSeconds + 3 * windowSeconds),
+        MachineCommand.POLL_INTERVAL,
         () -> {
-          depots.stream().filter(depot -> !depot.isAlive()).forEach(RehearseCommand::awaitSuccess);
-          return IntStream.range(0, depotCount).allMatch(condition);
+          machines.stream()
+              .filter(machine -> !machine.isAlive())
+              .forEach(RehearseCommand::awaitSuccess);
+          return condition.getAsBoolean();
         });
   }
 
-  /** Each depot needs the ports after its own too, for the lone syncs. */
-  private List<String> findFreeAddresses() throws IOException {
-    InetAddress host = InetAddress.getLoopbackAddress();
-    List<String> addresses = new ArrayList<>();
-    List<ServerSocket> sockets = new ArrayList<>();
-    try {
-      while (addresses.size() < depotCount) {
-        ServerSocket socket = new ServerSocket(0, 0, host);
-        sockets.add(socket);
-        if (reserveNextPorts(socket, sockets)) {
-          addresses.add(new Address(host.getHostAddress(), socket.getLocalPort()).toString());
-        }
-      }
-    } finally {
-      for (ServerSocket socket : sockets) {
-        socket.close();
-      }
+  private static void killProcessTree(Process process) {
+    if (process.isAlive()) {
+      List<ProcessHandle> descendants = process.descendants().toList();
+      process.destroyForcibly().onExit().join();
+      descendants.forEach(ProcessHandle::destroyForcibly);
     }
-    return addresses;
   }
 
-  private boolean reserveNextPorts(ServerSocket first, List<ServerSocket> sockets)
+  /**
+   * Returns the depots first. With a {@code startEpochSeconds} of 0, each only builds its sites.
+   */
+  private List<Process> startAllMachines(StormPlan plan, long startEpochSeconds)
       throws IOException {
-    try {
-      for (int offset = 1; offset <= 1 + machineCount / depotCount; offset++) {
-        sockets.add(new ServerSocket(first.getLocalPort() + offset, 0, first.getInetAddress()));
-      }
-      return true;
-    } catch (BindException e) {
-      return false;
+    List<Process> machines = new ArrayList<>();
+    for (int index = 0; index < depotCount; index++) {
+      machines.add(startMachine("depot", index, startEpochSeconds));
     }
-  }
-
-  private List<Process> startMachines(String step, int count, Object... arguments)
-      throws IOException {
-    List<Process> started = new ArrayList<>();
-    while (started.size() < count) {
-      started.add(startMachine(step, started.size(), arguments));
+    for (int index = 0; index < plan.countMeasuredLaptops(); index++) {
+      machines.add(startMachine("laptop", index, startEpochSeconds));
     }
-    return started;
+    machines.add(startMachine("clients", 0, startEpochSeconds));
+    return machines;
   }
 
-  private Process startMachine(String step, int index, Object... arguments) throws IOException {
-    String role = step.equals("depot") ? "depot" : "machine";
-    Stream<Object> machineArguments =
-        Stream.of(
-            "--index",
-            index,
-            "--directory",
-            directory.resolve(role + index),
-            "--output",
-            getOutputDirectory(role, index));
-    return startStep(step, Stream.concat(machineArguments, Stream.of(arguments)).toArray());
+  private Process startMachine(String step, int index, long startEpochSeconds) throws IOException {
+    return startStep(
+        step,
+        List.of(
+            "--index=" + index,
+            "--directory=" + directory.resolve(step + index),
+            "--output=" + getOutputDirectory(step, index),
+            "--start-time=" + startEpochSeconds));
   }
 
-  private Path getOutputDirectory(String role, int index) {
-    return directory.resolve("output").resolve(role + index);
+  private Path getOutputDirectory(String step, int index) {
+    return directory.resolve("output").resolve(step + index);
   }
 
-  private Process startStep(String step, Object... arguments) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of("bench", "storm", step, "--bundle", directory.resolve("bundle").toString()));
-    Stream.of(arguments).map(Object::toString).forEach(command::add);
+  private Process startStep(String step, List<String> options) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(List.of("bench", "storm", step, "--bundle=" + directory.resolve("bundle")));
+    arguments.addAll(options);
     Process process =
-        SynclineLauncher.createJavaProcessBuilder(
-                step.equals("depot") ? "serve" : "bench", List.of(), Main.class.getName(), command)
+        SiteProcess.createLauncher(arguments)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     processes.add(process);
     return process;

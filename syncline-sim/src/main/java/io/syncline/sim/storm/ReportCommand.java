@@ -40,7 +40,7 @@ final class ReportCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "DEPOTS@START-END",
       description =
-          "Depot indexes, separated by commas, and the epoch seconds between which they were faulted; repeatable. Laptops of theirs that synced then are reported apart.")
+          "Depot indexes, separated by commas, and the epoch seconds between which they were faulted; repeatable. Laptops of theirs that synced then are also reported apart.")
   private List<String> faults = new ArrayList<>();
 
   @Override

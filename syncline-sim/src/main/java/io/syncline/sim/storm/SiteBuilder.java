@@ -4,20 +4,16 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.planner.publish.Adoption;
 import io.syncline.sim.bench.FleetBuilder;
 import io.syncline.sim.bench.SiteFiles;
 import io.syncline.sim.bench.workload.BaseDatabase;
 import io.syncline.sim.bench.workload.ReplicaAging;
 import io.syncline.sim.bench.workload.Workload;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.publish.Adoption;
 import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
-import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Site;
-import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.transport.NettyRuntime;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,9 +22,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 
 /**
- * Builds full-size sites without a download. Each joins the bundle's empty fleet, then replaces its
- * database by an adopted and aged copy of the base, which this machine generates from the seed. The
- * rows are thus adopted rows, as if headquarters had been created from the base.
+ * Builds one full-size site without a download. It joins the bundle's empty fleet, then replaces
+ * its database by an adopted and aged copy of the base, which this machine generates from the seed.
+ * The rows are thus adopted rows, as if headquarters had been created from the base.
  */
 final class SiteBuilder implements AutoCloseable {
   private static final Clock CLOCK = FleetBuilder.SETUP_CLOCK;
@@ -50,7 +46,7 @@ final class SiteBuilder implements AutoCloseable {
     BaseDatabase.writeDatabase(workload, baseFile, BaseDatabase.DEFAULT_PAGE_SIZE);
   }
 
-  /** Returns the plain SQLite file, which exists until the first site is built. */
+  /** Returns the plain SQLite file, which exists until the site is built. */
   Path getBaseFile() {
     return baseFile;
   }
@@ -61,31 +57,22 @@ final class SiteBuilder implements AutoCloseable {
       replaceDatabase(fleet.getSite(), Workload.LAPTOP_VERSION);
       fleet.publishMigrations(Workload.LATEST_VERSION);
       plan.appendBacklog(fleet);
-      fleet.appendBacklog(plan.createSimulatedAuthors(), Integer.MAX_VALUE);
     }
+    // The first base predates the rows, and no site requests a snapshot of an earlier version.
+    DurableFiles.deleteRecursively(directory.resolve("bases"));
   }
 
   /** Builds a site that knows version 2. One that is on an older {@code version} stays pinned. */
   void buildSite(Bundle bundle, String name, Path directory, int version) throws IOException {
-    DurableFiles.deleteRecursively(directory);
-    JoinOptions options = new JoinOptions(null, bundle.getSnapshotFile(), TransferProgress.NONE);
-    try (Site site =
-        Futures.awaitResult(
-            SiteJoiner.joinFleet(
-                runtime.createEnvironment(CLOCK),
-                directory,
-                bundle.readCredentials(name),
-                options))) {
+    try (Site site = bundle.joinSite(runtime, name, directory)) {
       replaceDatabase(site, version);
     }
   }
 
   private void replaceDatabase(Site site, int version) throws IOException {
     Path file = site.getDatabaseFile();
-    if (!Files.exists(templateFile)) {
-      createTemplate();
-    }
-    Files.copy(templateFile, file, StandardCopyOption.REPLACE_EXISTING);
+    createTemplate();
+    Files.move(templateFile, file, StandardCopyOption.REPLACE_EXISTING);
     try (Replica replica = Replica.createFromSnapshot(file, site.getIdentity().siteId(), CLOCK)) {
       if (version < Workload.LAPTOP_VERSION) {
         replica.getSchema().setPin(version);

@@ -9,8 +9,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       PlanCommand.class,
       DepotCommand.class,
-      PrepareCommand.class,
-      LaptopsCommand.class,
+      LaptopCommand.class,
+      ClientsCommand.class,
       ReportCommand.class,
       RehearseCommand.class
     })

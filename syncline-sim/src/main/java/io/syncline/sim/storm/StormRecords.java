@@ -1,17 +1,12 @@
 package io.syncline.sim.storm;
 
-import io.syncline.core.codec.Hash;
 import io.syncline.sim.bench.Json;
-import io.syncline.sim.storm.StormPlan.LaptopKind;
-import io.syncline.storage.Replica;
-import io.syncline.sync.security.Role;
-import io.syncline.sync.site.Site;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,90 +15,86 @@ import java.util.stream.Stream;
 final class StormRecords {
   private StormRecords() {}
 
-  /** A machine's reference times, measured before the storm. */
-  record MachineRecord(
-      int machineIndex, int processorCount, double baselineSeconds, double uncontendedSeconds) {}
-
   /**
-   * A laptop's reconnect sync.
-   *
-   * @param pushedMillis when its offline edits were acknowledged
-   * @param backlogSeconds until its edits were acknowledged and a query returned the backlog
-   * @param mergedEditCounts the size of each merge transaction up to the one that ended the backlog
-   * @param failureCount the connections and rounds that failed
+   * The times of plain SQLite on a measured laptop's machine, with a warm and a cold page cache.
    */
-  record SyncRecord(
-      int laptopIndex,
-      LaptopKind kind,
-      int machineIndex,
-      long connectMillis,
-      long pushedMillis,
-      double backlogSeconds,
-      List<Long> mergedEditCounts,
-      int failureCount) {}
+  record BaselineRecord(String siteName, int processorCount, double seconds, double coldSeconds) {}
 
-  /**
-   * The comparison of a laptop's rows with the reference model.
-   *
-   * @param authorHash the sites whose edits the laptop shows, from {@link #hashSiteIds}
-   */
-  record CheckRecord(
-      int laptopIndex,
-      Map<Long, Long> appliedVector,
-      String authorHash,
-      int samplingInterval,
-      List<String> differences) {
-    static String hashSiteIds(Stream<Integer> siteIds) {
-      BitSet bits = new BitSet();
-      siteIds.forEach(bits::set);
-      return Hash.compute(bits.toByteArray()).toString();
-    }
+  /** What a site has reached. */
+  enum Milestone {
+    /** A laptop's watcher process is started. */
+    CONNECT,
+    /** A query shows the last edit of every writer of the backlog. */
+    BACKLOG,
+    /** A query shows the last offline edit of every author. */
+    CONVERGENCE
   }
+
+  record MilestoneRecord(String siteName, Milestone milestone, long epochMillis) {}
+
+  /** The first round that a laptop's watcher printed. */
+  record RoundRecord(
+      String siteName,
+      long epochMillis,
+      String depotName,
+      boolean isSnapshotLoaded,
+      long receivedByteCount) {}
+
+  /** A laptop's applied vector after a merge of its first round. */
+  record AppliedRecord(String siteName, long epochMillis, Map<Long, Long> offsets) {}
+
+  /** The heads of a depot's log at the time when the laptop {@code siteName} was due to connect. */
+  record HeadsRecord(String siteName, String depotName, Map<Long, Long> offsets) {}
+
+  /** A batch with offline edits, when it was first seen committed in a depot's own stream. */
+  record PushRecord(int siteId, long sequence, long editCount, long epochMillis) {}
+
+  /** The quarantine of the pinned laptop when it was unpinned. */
+  record QuarantineRecord(long heldEditCount) {}
 
   /**
    * The latencies of an application's saves, without the final one, and how many attempts failed.
    */
-  record SaveRecord(int laptopIndex, List<Double> seconds, long failureCount) {}
-
-  /** The position in the log of headquarters of the batch with an author's last offline edit. */
-  record BatchRecord(long streamId, long endOffset, int siteId) {}
-
-  /** A depot or a connected laptop whose tables have every edit of the storm. */
-  record ConvergenceRecord(
-      Role role, int index, long convergedMillis, String digest, long savedRowCount) {
-    static ConvergenceRecord create(Site site, int index, long convergedMillis) {
-      try (Replica replica = site.openReplica()) {
-        Role role = site.getIdentity().role().isDepot() ? Role.DEPOT : Role.DEVICE;
-        return new ConvergenceRecord(
-            role,
-            index,
-            convergedMillis,
-            replica.computeDigest().hash().toString(),
-            replica.getDatabase().queryLong("SELECT count(*) FROM latency_probe"));
-      }
-    }
-  }
+  record SaveRecord(String siteName, List<Double> seconds, long failureCount) {}
 
   /**
-   * A depot's state. The CPU time, the traffic and the edits count from the start of its process.
+   * A simulated client whose push is acknowledged and, if it pulls, that has every offline edit.
    */
-  record DepotRecord(
-      int depotIndex,
+  record ClientRecord(
+      int laptopIndex, long epochMillis, long receivedByteCount, int failureCount) {}
+
+  /** A site's state after the last save of the fleet. */
+  record DigestRecord(String siteName, String digest, long savedRowCount) {}
+
+  /** The comparison of one row in {@code samplingInterval} with the reference model. */
+  record CheckRecord(String siteName, int samplingInterval, List<String> differences) {}
+
+  /**
+   * The resources of a {@code serve} or {@code sync --watch} process.
+   *
+   * @param cpuSeconds the CPU time since the previous sample
+   * @param maxWalByteCount the largest size of the WAL since the previous sample
+   */
+  record SampleRecord(
+      String siteName,
       long epochMillis,
       double cpuSeconds,
-      long memoryBytes,
-      long sentByteCount,
-      long receivedByteCount,
+      long memoryByteCount,
+      long maxWalByteCount,
+      long databaseByteCount,
       long logByteCount,
-      long unappliedByteCount,
-      long appliedEditCount) {}
+      long unappliedByteCount) {}
 
-  static synchronized void appendRecord(Path directory, Record record) throws IOException {
-    Files.writeString(
-        Files.createDirectories(directory).resolve(getFileName(record.getClass())),
-        Json.format(record) + "\n",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND);
+  static synchronized void appendRecord(Path directory, Record record) {
+    try {
+      Files.writeString(
+          Files.createDirectories(directory).resolve(getFileName(record.getClass())),
+          Json.format(record) + "\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static boolean hasRecords(Path directory, Class<? extends Record> type) {
@@ -111,16 +102,18 @@ final class StormRecords {
   }
 
   /** Reads the records of one type from all subdirectories. */
-  static <T extends Record> List<T> readRecords(Path root, Class<T> type) throws IOException {
+  static <T extends Record> List<T> readRecords(Path root, Class<T> type) {
     List<T> records = new ArrayList<>();
     try (Stream<Path> files = Files.walk(root)) {
       for (Path file : files.filter(path -> path.endsWith(getFileName(type))).sorted().toList()) {
-        for (String line : Files.readAllLines(file)) {
-          if (line.endsWith("}")) { // A running or killed process can leave a partial line.
-            records.add(Json.parse(line, type));
-          }
+        String text = Files.readString(file);
+        // A running or killed process can leave a partial line.
+        for (String line : text.substring(0, text.lastIndexOf('\n') + 1).lines().toList()) {
+          records.add(Json.parse(line, type));
         }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return records;
   }

@@ -1,20 +1,22 @@
 package io.syncline.sim.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
+import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.sim.simulation.runtime.Scheduler;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.sim.simulation.runtime.SimulatedNetwork;
-import io.syncline.storage.schema.plan.MigrationPlanner;
-import io.syncline.sync.control.ControlService;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
+import io.syncline.sync.connection.ControlService;
+import io.syncline.sync.consensus.NoQuorumException;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
@@ -33,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,8 +62,10 @@ class ReservationSimulationTest {
   private SplittableRandom random;
   private int nameCount;
 
+  /** A negative seed has more depots than voters, so its partitions change the voters. */
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("reservation.seedCount", 24));
+    long seedCount = Long.getLong("reservation.seedCount", 24);
+    return LongStream.range(-seedCount / 4, seedCount);
   }
 
   @AfterEach
@@ -70,11 +75,10 @@ class ReservationSimulationTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @Tag("full")
   void givesEachVersionAndSiteIdOneMeaning(long seed) {
-    scheduler = new Scheduler(seed, 1_800_000_000_000L);
-    network = new SimulatedNetwork(scheduler);
-    random = scheduler.createRandom();
-    createFleet(1 + (int) (seed % 4));
+    createNetwork(seed);
+    createFleet(seed < 0 ? 8 - (int) (seed % 4) : 1 + (int) (seed % 4));
     for (int step = 0; step < STEP_COUNT; step++) {
       runRandomStep();
       scheduler.runFor(random.nextBoolean() ? random.nextInt(300) : random.nextInt(4000));
@@ -96,10 +100,79 @@ class ReservationSimulationTest {
   }
 
   @Test
+  void publishesAfterHalfOfTheDepotsHaveLeftAndFormerVotersConfirmNothing() {
+    createNetwork(1);
+    createFleet(14);
+    Node first = copies.get(0);
+    Node restored = copies.get(1);
+    List<Node> formerVoters =
+        depots.stream().filter(depot -> first.getVoterIds().contains(depot.getSiteId())).toList();
+    for (Node voter : formerVoters) {
+      listNodes().stream()
+          .filter(node -> !node.equals(restored))
+          .forEach(node -> network.blockLink(node.getName(), voter.getName()));
+      scheduler.runFor(15_000);
+      assertThat(first.getVoterIds()).hasSize(7).doesNotContain(voter.getSiteId());
+    }
+    awaitResult(publishMigration(first));
+    listNodes().stream()
+        .filter(node -> !formerVoters.contains(node))
+        .forEach(node -> network.blockLink(restored.getName(), node.getName()));
+
+    assertThatThrownBy(() -> awaitResult(restored.getHeadquarters().checkChainIsCurrent()))
+        .isInstanceOf(NoQuorumException.class);
+
+    network.unblockAllLinks();
+    awaitResult(restored.getHeadquarters().checkChainIsCurrent());
+    assertThat(restored.listMigrations()).hasSize(1);
+  }
+
+  @Test
+  void voterThatOnlyAcceptedItsSuccessorsConfirmsNothing() {
+    createNetwork(1);
+    Node first = joinDepots(3);
+    Node formerVoter = depots.get(0);
+    formerVoter.start().connectTo(first);
+    scheduler.runFor(30_000);
+    Backup.createBackup(first.site, root.resolve("backup"));
+    restoreCopy();
+    Node restored = copies.get(1);
+    // One entry appoints both successors, and the former voter never learns that it was decided.
+    network.blockLink(first.getName(), formerVoter.getName());
+    depots.subList(1, 3).forEach(depot -> depot.start().connectTo(first));
+    scheduler.runFor(60_000);
+    network.unblockAllLinks();
+    scheduler.runUntil(() -> first.getVoterIds().size() > 1, 300_000);
+    network.blockLink(first.getName(), formerVoter.getName());
+    awaitResult(publishMigration(first));
+    assertThat(formerVoter.getVoterIds()).hasSize(1);
+    listNodes().stream()
+        .filter(node -> !node.equals(formerVoter))
+        .forEach(node -> network.blockLink(restored.getName(), node.getName()));
+
+    assertThatThrownBy(() -> awaitResult(restored.getHeadquarters().checkChainIsCurrent()))
+        .isInstanceOf(NoQuorumException.class);
+  }
+
+  @Test
+  void revocationLowersTheQuorumOnlyIfTooFewVotersRemain() {
+    createNetwork(1);
+    Node first = joinDepots(3);
+    startDepots(first);
+    depots.subList(0, 2).forEach(depot -> network.blockLink(first.getName(), depot.getName()));
+
+    awaitResult(first.getHeadquarters().revokeSite(depots.get(0).site.getIdentity().name()));
+    assertThatThrownBy(() -> awaitResult(publishMigration(first)))
+        .isInstanceOf(NoQuorumException.class);
+
+    awaitResult(first.getHeadquarters().revokeSite(depots.get(1).site.getIdentity().name()));
+    awaitResult(publishMigration(first));
+    assertThat(depots.get(2).listMigrations()).hasSize(1);
+  }
+
+  @Test
   void appointsNoVoterOnTheWordOfOneRestoredDepot() {
-    scheduler = new Scheduler(1, 1_800_000_000_000L);
-    network = new SimulatedNetwork(scheduler);
-    random = scheduler.createRandom();
+    createNetwork(1);
     Node first = joinDepots(3);
     Backup.createBackup(first.site, root.resolve("backup"));
     try (Site depot = Site.open(depots.get(0).directory, depots.get(0).host)) {
@@ -121,6 +194,12 @@ class ReservationSimulationTest {
     assertThat(copy.site.getControlStore().getView().getVoterIds()).hasSize(3);
   }
 
+  private void createNetwork(long seed) {
+    scheduler = new Scheduler(seed, 1_800_000_000_000L);
+    network = new SimulatedNetwork(scheduler);
+    random = scheduler.createRandom();
+  }
+
   private void createFleet(int depotCount) {
     Node first = joinDepots(depotCount);
     startDepots(first);
@@ -137,8 +216,10 @@ class ReservationSimulationTest {
     for (int index = 0; index < depotCount; index++) {
       Node depot = new Node("depot" + index);
       CredentialsFile credentials = awaitResult(enrollSite(first, Role.DEPOT)).get(0);
-      JoinOptions options = new JoinOptions(null, snapshot, TransferProgress.NONE);
-      awaitResult(SiteJoiner.joinFleet(first.environment, depot.directory, credentials, options))
+      BootstrapOptions options = new BootstrapOptions(null, snapshot, TransferProgress.NONE);
+      awaitResult(
+              SiteBootstrapper.bootstrapSite(
+                  first.environment, depot.directory, credentials, options))
           .close();
       depots.add(depot);
     }
@@ -148,7 +229,7 @@ class ReservationSimulationTest {
   private void startDepots(Node headquarters) {
     depots.forEach(depot -> depot.start().connectTo(headquarters));
     scheduler.runFor(30_000);
-    assertThat(headquarters.site.getControlStore().getView().getVoterIds()).hasSize(depots.size());
+    assertThat(headquarters.getVoterIds()).hasSize(Math.min(7, depots.size()));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // An operation may fail; its success is recorded.
@@ -280,6 +361,14 @@ class ReservationSimulationTest {
 
     String getName() {
       return host.getName();
+    }
+
+    int getSiteId() {
+      return site.getIdentity().siteId();
+    }
+
+    List<Integer> getVoterIds() {
+      return site.getControlStore().getView().getVoterIds();
     }
 
     Address getAddress() {

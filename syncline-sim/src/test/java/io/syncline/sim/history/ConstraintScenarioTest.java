@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,7 @@ class ConstraintScenarioTest extends ScenarioTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"CASCADE", "SET NULL"})
+  @Tag("full")
   void deliversLargeParentAndChildTablesAndListsOrphan(String deleteAction) {
     startFleet(
         Text.format(

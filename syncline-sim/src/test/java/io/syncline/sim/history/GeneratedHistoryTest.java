@@ -7,16 +7,20 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GeneratedHistoryTest {
   private static final int HISTORY_COUNT = 100;
 
-  /** Runs two histories per schema instead of all, so that the quick set has more schemas. */
+  /** Runs two histories per schema instead of all, so that the test covers more schemas. */
   private static final int SEED_INCREMENT = History.SEEDS_PER_SCHEMA / 2;
 
   @Test
+  @Tag("full")
   void matchesReferenceModelAndReachesEveryCountedCase(@TempDir Path directory) {
     HistoryTester tester = new HistoryTester(directory);
     Set<Counter> unreachedCounters = EnumSet.allOf(Counter.class);
@@ -33,11 +37,24 @@ class GeneratedHistoryTest {
     assertThat(unreachedCounters).isEmpty();
   }
 
-  /** In seed 12 a trigger skips an end record, and a later transaction writes another row. */
-  @Test
-  void datesRepairByItsOwnStatement(@TempDir Path directory) {
+  /** The quick tier's sample. The full tier runs none of these seeds. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2, 4, 6, 8})
+  void matchesReferenceModel(long index, @TempDir Path directory) {
+    History history = History.generateHistory((HISTORY_COUNT + index) * SEED_INCREMENT);
+    assertThat(new HistoryTester(directory).runHistory(history, new HistoryLog())).isEmpty();
+  }
+
+  /**
+   * In seed 12 a trigger skips an end record, and a later transaction writes another row. In seed
+   * 350 it writes the same row.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {12, 350})
+  void datesRepairByItsOwnStatement(long seed, @TempDir Path directory) {
     assertThat(
-            new HistoryTester(directory).runHistory(History.generateHistory(12), new HistoryLog()))
+            new HistoryTester(directory)
+                .runHistory(History.generateHistory(seed), new HistoryLog()))
         .isEmpty();
   }
 

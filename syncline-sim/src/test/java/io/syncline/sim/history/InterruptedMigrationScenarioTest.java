@@ -8,10 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.sqlite.ProgressHandler;
 
 /** A copy of the database and its WAL taken during a statement is what {@code kill -9} leaves. */
+@Tag("full")
 class InterruptedMigrationScenarioTest extends ScenarioTestBase {
   private static final int INSTRUCTIONS_PER_IMAGE = 200;
   private static final List<String> COLUMNS_BY_VERSION =

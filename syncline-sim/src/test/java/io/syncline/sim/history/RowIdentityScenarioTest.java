@@ -138,7 +138,7 @@ class RowIdentityScenarioTest extends ScenarioTestBase {
       value = {
         "OFF | UNIQUE | INSERT OR REPLACE INTO gauge VALUES ('g3', 'b', 'third')",
         "ON | UNIQUE | INSERT OR REPLACE INTO gauge VALUES ('g3', 'b', 'third')",
-        "OFF | UNIQUE ON CONFLICT REPLACE | INSERT INTO gauge VALUES ('g3', 'b', 'third')",
+        "OFF | UNIQUE ON CONFLICT ABORT | REPLACE INTO gauge VALUES ('g3', 'b', 'third')",
         "OFF | UNIQUE | INSERT INTO gauge VALUES ('g3', 'c', 'third');"
             + " UPDATE OR REPLACE gauge SET barcode = 'b' WHERE code = 'g3'",
         "OFF | UNIQUE | INSERT INTO gauge VALUES ('g3', 'b2', 'x');"

@@ -9,6 +9,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +76,7 @@ class ValueFidelityScenarioTest extends ScenarioTestBase {
         "TEXT COLLATE NOCASE, 'a', 'A'",
         "TEXT COLLATE RTRIM, 'a', 'a '"
       })
+  @Tag("full")
   void replicatesUpdateBetweenSimilarValues(String type, String oldLiteral, String newLiteral) {
     startFleet("CREATE TABLE cell(id INTEGER PRIMARY KEY, content " + type + ")");
     executeSql(first, "INSERT INTO cell VALUES (1, " + oldLiteral + ")");

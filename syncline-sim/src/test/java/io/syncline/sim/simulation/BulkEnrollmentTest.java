@@ -5,19 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.sim.simulation.fleet.Frames;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.NetworkSettings;
-import io.syncline.sync.control.EnrollmentRequest;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.protocol.wire.Message.BodyCase;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * A device holds ranges back until it has the depot's control records, and stops reading at 4 MiB.
  * So no range may precede the last record.
  */
+@Tag("full")
 class BulkEnrollmentTest extends SimulatedFleetTestBase {
   @Test
   void depotSendsAllRecordsBeforeTheFirstRange() {
@@ -26,7 +28,7 @@ class BulkEnrollmentTest extends SimulatedFleetTestBase {
     syncDevice(device);
     List<EnrollmentRequest> requests =
         IntStream.range(0, 4_000)
-            .mapToObj(index -> new EnrollmentRequest("laptop" + index, Role.DEVICE))
+            .mapToObj(index -> new EnrollmentRequest("depot" + index, Role.DEPOT))
             .toList();
     fleet.awaitResult(
         headquarters.callSite(

@@ -10,11 +10,13 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A long backlog is loaded as a snapshot on a fast link, and as its changed rows on a slow one. */
+@Tag("full")
 class CatchUpChoiceTest extends SimulatedFleetTestBase {
   private static final String INSERT_JOBS =
       """
@@ -27,10 +29,11 @@ class CatchUpChoiceTest extends SimulatedFleetTestBase {
   private SimulatedSite device;
   private long receivedByteCount;
 
+  /** Ranges in transit still arrive after the choice, so the minimum is far below each backlog. */
   @Override
   SyncSettings createSettings() {
     return super.createSettings().toBuilder()
-        .setMinSnapshotBacklogBytes(100_000)
+        .setMinSnapshotBacklogBytes(10_000)
         .setMergeNanosPerEdit(1_000_000)
         .build();
   }

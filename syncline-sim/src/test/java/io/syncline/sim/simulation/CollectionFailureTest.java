@@ -6,9 +6,11 @@ import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.sync.security.Role;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A depot whose transaction fails when it advances its horizon. */
+@Tag("full")
 class CollectionFailureTest extends SimulatedFleetTestBase {
   @Test
   void logsFirstOfConsecutiveFailuresAndResumesCollection() {

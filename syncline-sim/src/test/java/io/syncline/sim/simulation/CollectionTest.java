@@ -4,15 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.row.RowState;
 import io.syncline.core.sql.SqlText;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
-import io.syncline.storage.collection.Collector;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.SnapshotFile;
 import java.nio.file.Path;
@@ -21,11 +20,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The collection of row clocks with the default ages, over simulated months. */
+@Tag("full")
 class CollectionTest extends SimulatedFleetTestBase {
   private static final String TOTAL_MIGRATION =
       "ALTER TABLE job ADD total INTEGER; UPDATE job SET total = hours * rate; ALTER TABLE job DROP hours; ALTER TABLE job DROP rate";
@@ -148,11 +149,24 @@ class CollectionTest extends SimulatedFleetTestBase {
   }
 
   @Test
+  void pinnedLaptopDecidesLateEditsFromTheBaseOfItsVersion() {
+    commitConflictingEdits();
+    skipDays(21);
+    laptop.getReplica().getSchema().setPin(1);
+    publishMigration("ALTER TABLE job DROP state");
+    syncDevice(absentLaptop);
+
+    assertThat(syncDevice(laptop).quarantinedEditCount()).isZero();
+    assertThat(readJobs(laptop)).containsExactly("a=done", "c=stale");
+  }
+
+  @Test
   void pinnedLaptopHoldsLateEditsWhoseClocksTheFleetHasDropped() {
     commitConflictingEdits();
     skipDays(21);
     laptop.getReplica().getSchema().setPin(1);
     publishMigration("ALTER TABLE job DROP state");
+    DurableFiles.deleteRecursively(headquarters.getDirectory().resolve("bases"));
     syncDevice(absentLaptop);
 
     assertThat(syncDevice(laptop).pullProblem()).isNull();
@@ -223,7 +237,7 @@ class CollectionTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void operatorReleasesEditsWhoseClocksNoSiteHas() {
+  void authorsSnapshotDecidesEditsWhoseClocksNoDepotHas() {
     commitConflictingEdits();
     skipDays(21);
     Path file = directory.resolve("laptop.snapshot");
@@ -237,23 +251,17 @@ class CollectionTest extends SimulatedFleetTestBase {
     fleet.stopSite(headquarters);
     fleet.startSite(headquarters);
     syncDevice(absentLaptop);
-    assertThat(syncDevice(laptop).pullProblem()).contains("--release");
+    assertThat(syncDevice(laptop).pullProblem()).contains("syncline recover");
 
-    Replica replica = headquarters.getReplica();
-    assertThat(
-            new Collector(
-                    replica.getDatabase(),
-                    replica.getSchema(),
-                    replica.getOutbox(),
-                    headquarters.findSite().orElseThrow().getClock())
-                .releaseLateBatches())
-        .isPositive();
-    replica.replayBatches();
+    SnapshotFile.exportSnapshot(absentLaptop.findSite().orElseThrow(), file);
+    SnapshotFile.importSnapshot(headquarters.findSite().orElseThrow(), file);
+    fleet.getScheduler().runFor(5_000);
 
     assertThat(syncDevice(laptop).pullProblem()).isNull();
     assertThat(readJobs(laptop))
         .isEqualTo(readJobs(headquarters))
-        .containsExactly("a=stale", "b=stale", "c=stale", "d=stale");
+        .containsExactly("a=done", "c=stale");
+    assertNoDifferences();
   }
 
   @Test

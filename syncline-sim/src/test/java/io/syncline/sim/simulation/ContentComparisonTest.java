@@ -3,18 +3,20 @@ package io.syncline.sim.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.fleet.BitFlips;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.DisputedValueStore;
 import io.syncline.storage.integrity.FileWarnings;
-import io.syncline.storage.integrity.HeldValues;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.migration.ResidualBlocks;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.integrity.Resolution;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +42,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Contents that differ although the version vectors are equal. */
+@Tag("full")
 class ContentComparisonTest extends SimulatedFleetTestBase {
   private SimulatedSite headquarters;
   private SimulatedSite laptop;
@@ -799,10 +803,11 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
   private void migrateLaptop(String sql) {
     fleet.awaitResult(fleet.publishMigration(headquarters, replica -> sql));
     fleet.getScheduler().runFor(10_000);
-    laptop
-        .getReplica()
-        .getSchema()
-        .addMigration(headquarters.getReplica().getSchema().findMigration(2).orElseThrow());
+    Migration migration = headquarters.getReplica().getSchema().findMigration(2).orElseThrow();
+    laptop.getReplica().getSchema().addMigration(migration);
+    new ResidualBlocks(laptop.getReplica().getDatabase())
+        .copyMissingBlocks(
+            migration, headquarters.findSite().orElseThrow().getControlStore()::findResidualBlock);
     laptop.getReplica().applyPendingMigrations();
   }
 
@@ -810,7 +815,7 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
   private void applyToHeldRows(RowRepair.Action action) {
     Database database = laptop.getReplica().getDatabase();
     Catalog catalog = laptop.getReplica().getSchema().getCatalog();
-    for (RowReference row : new HeldValues(database).listRows(catalog)) {
+    for (RowReference row : new DisputedValueStore(database).listRows(catalog)) {
       RowVersion version =
           database.callInSnapshot(
               () -> RowVersion.readVersion(database, catalog.getTable(row.tableId()), row.key()));

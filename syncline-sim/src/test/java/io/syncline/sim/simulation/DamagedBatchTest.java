@@ -3,8 +3,8 @@ package io.syncline.sim.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.Database;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;

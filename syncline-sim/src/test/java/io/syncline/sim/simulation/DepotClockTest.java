@@ -6,18 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.syncline.core.SynclineException;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.depot.ConfirmedClockRecords;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.wire.ClockSkewException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One or two of three depots have a wrong clock. */
+@Tag("full")
 class DepotClockTest extends SimulatedFleetTestBase {
   private SimulatedSite wrongDepot;
   private SimulatedSite otherDepot;
@@ -148,6 +152,56 @@ class DepotClockTest extends SimulatedFleetTestBase {
   void fleetWhoseClocksAllStepGoesOn() {
     fleet.getSites().forEach(site -> setClockOffset(site, TWO_HOURS));
     commitSql(firstLaptop, "UPDATE job SET state = 'late'");
+    settleFleet();
+
+    assertThat(readJobs(wrongDepot)).containsExactly("pump=late");
+  }
+
+  @Test
+  void unsentEditStaysAfterSentOneWhenTheFleetStepsBack() {
+    commitSql(secondLaptop, "UPDATE job SET state = 'early'");
+    syncDevice(secondLaptop, otherDepot);
+    commitSql(firstLaptop, "UPDATE job SET state = 'late'");
+    fleet.getSites().forEach(site -> setClockOffset(site, TWO_HOURS.negated()));
+    settleFleet();
+
+    assertThat(firstLaptop.getReplica().getOutbox().listRestampings()).isEmpty();
+    assertThat(readJobs(wrongDepot)).containsExactly("pump=late");
+  }
+
+  @Test
+  void unsentEditMovesBackWhenTheFleetReturnsToItsEarlierTime() {
+    fleet.getSites().forEach(site -> setClockOffset(site, TWO_HOURS));
+    settleFleet();
+    commitSql(firstLaptop, "UPDATE job SET state = 'early'");
+    fleet.getSites().forEach(site -> setClockOffset(site, Duration.ZERO));
+    commitSql(secondLaptop, "UPDATE job SET state = 'late'");
+    settleFleet();
+
+    assertThat(readJobs(wrongDepot)).containsExactly("pump=late");
+  }
+
+  @Test
+  void stepOfOneDepotIsNoStepOfTheFleet() {
+    isolateWrongDepot();
+    fleet.stopSite(wrongDepot);
+    wrongDepot.getHost().reboot();
+    setClockOffset(wrongDepot, TWO_HOURS);
+    setClockOffset(firstLaptop, TWO_HOURS);
+    fleet.startSite(wrongDepot);
+    ConfirmedClockRecords.confirmClock(
+        wrongDepot.findSite().orElseThrow(),
+        Instant.ofEpochMilli(wrongDepot.getHost().getEpochMillis()));
+    fleet.getScheduler().runFor(60_000);
+    syncDevice(firstLaptop, wrongDepot);
+    commitSql(firstLaptop, "UPDATE job SET state = 'early'");
+    commitSql(secondLaptop, "UPDATE job SET state = 'late'");
+
+    setClockOffset(wrongDepot, Duration.ZERO);
+    setClockOffset(firstLaptop, Duration.ZERO);
+    fleet.getNetwork().unblockAllLinks();
+    fleet.getScheduler().runFor(60_000);
+    syncDevice(firstLaptop, wrongDepot);
     settleFleet();
 
     assertThat(readJobs(wrongDepot)).containsExactly("pump=late");

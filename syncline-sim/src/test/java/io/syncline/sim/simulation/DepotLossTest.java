@@ -3,15 +3,17 @@ package io.syncline.sim.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.site.SnapshotFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A laptop has the only copy of an edit, and is behind the retention of the restored depot. */
+@Tag("full")
 class DepotLossTest extends SimulatedFleetTestBase {
   @Override
   SyncSettings createSettings() {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,6 +144,7 @@ class DeviceClockTest extends SimulatedFleetTestBase {
   }
 
   @Test
+  @Tag("full")
   void sleepIsNotTakenForAClockError() {
     fleet.awaitResult(tablet.watch());
     commitSql(laptop, "UPDATE job SET state = 'early'");

@@ -19,6 +19,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,7 +65,23 @@ class FailoverTest extends SimulatedFleetTestBase {
     fleet.waitUntil("the edit is applied", () -> !readJobs(headquarters).isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120, 180})
+  void losesAtMostTwoSecondsToDepotThatGoesSilent(int delayMillis) {
+    long usualMillis = syncDevice(device, depot, headquarters).durationMillis();
+    commitSql(device, "INSERT INTO job VALUES ('j2', 'new')");
+    CompletableFuture<SyncResult> round = device.sync(depot, headquarters);
+    fleet.getScheduler().runFor(delayMillis);
+
+    depot.getHost().pause();
+
+    assertThat(fleet.awaitResult(round).durationMillis())
+        .as("virtual time")
+        .isLessThan(usualMillis + 2_000);
+  }
+
   @Test
+  @Tag("full")
   void reachesAHealthyDepotAfterTenSilentOnes() {
     List<SimulatedSite> depots = new ArrayList<>();
     for (int index = 0; index < 10; index++) {

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A fleet that is too large for a full mesh. */
+@Tag("full")
 class GossipTest extends SimulatedFleetTestBase {
   private static final int DEPOT_COUNT = 10;
 

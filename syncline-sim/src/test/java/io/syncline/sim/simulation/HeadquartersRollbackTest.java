@@ -3,12 +3,12 @@ package io.syncline.sim.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.client.DeviceNode;
-import io.syncline.sync.control.NoQuorumException;
+import io.syncline.sync.consensus.NoQuorumException;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
@@ -19,9 +19,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Headquarters loses a migration that another site still has. */
+@Tag("full")
 class HeadquartersRollbackTest extends SimulatedFleetTestBase {
   private static final String LOST_SQL = "ALTER TABLE job ADD lost TEXT";
   private static final String NEXT_SQL = "ALTER TABLE job ADD next TEXT";

@@ -2,8 +2,8 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.device.SyncResult;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;

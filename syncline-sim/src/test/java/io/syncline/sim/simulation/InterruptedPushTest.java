@@ -2,17 +2,19 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.NetworkSettings;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.device.SyncResult;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One large transaction is pushed over a link that keeps failing. */
+@Tag("full")
 class InterruptedPushTest extends SimulatedFleetTestBase {
   private static final int ROW_COUNT = 20_000;
 

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +77,7 @@ class LargeMergeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("full")
   void deviceStaysUsableWhileItCatchesUp(boolean isHeldFirst) throws SQLException {
     int rowsPerTransaction = ScenarioSize.scaleCount(2_000_000) / TRANSACTION_COUNT;
     int rowCount = rowsPerTransaction * TRANSACTION_COUNT;

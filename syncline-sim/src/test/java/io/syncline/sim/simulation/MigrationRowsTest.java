@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
-import io.syncline.storage.row.Horizon;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.security.Role;
@@ -22,16 +22,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A migration and the rows that headquarters computed for it are one unit. */
+@Tag("full")
 class MigrationRowsTest extends SimulatedFleetTestBase {
   private static final String MIGRATION =
       "UPDATE job SET state = (SELECT 'migrated'); DELETE FROM job WHERE id = 'c'; INSERT INTO job(id, state) VALUES ('d', 'seeded')";
+  private static final String UNCORRECTED_MIGRATION =
+      "PRAGMA syncline_corrections = OFF;" + MIGRATION;
   private static final String[] MIGRATED_JOBS = {"a=migrated", "b=migrated", "d=seeded"};
 
   private static final String LARGE_MIGRATION =
@@ -68,7 +71,7 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
   @Test
   void mergesRowsWithUnsealedEditsByTimestamp() {
     commitSql(laptop, "UPDATE job SET state = 'earlier' WHERE id = 'a'");
-    publishMigration(MIGRATION);
+    publishMigration(UNCORRECTED_MIGRATION);
     fleet.getScheduler().runFor(10_000);
     commitSql(laptop, "UPDATE job SET state = 'later' WHERE id = 'b'");
     Path snapshotFile = directory.resolve("snapshot");
@@ -84,14 +87,24 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
 
   @Test
   void keepsNewerEditsThatPinnedSiteMergedBeforeTheRows() {
+    checkNewerEditsOfReplacedRows("PRAGMA syncline_corrections = OFF;", "a=newer");
+  }
+
+  /** A corrected REPLACE assigns every column, so that no late write can win over it. */
+  @Test
+  void pinnedSiteHoldsNewerWritesOfCorrectedReplace() {
+    checkNewerEditsOfReplacedRows("", "a=new");
+  }
+
+  private void checkNewerEditsOfReplacedRows(String pragma, String expectedPinnedJob) {
     laptop.getReplica().getSchema().setPin(1);
-    publishMigration("REPLACE INTO job VALUES ('a', 'migrated'), ('d', 'seeded')");
+    publishMigration(pragma + "REPLACE INTO job VALUES ('a', 'migrated'), ('d', 'seeded')");
     commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id = 'a'");
     syncDevice(laptop);
     commitSql(headquarters, "UPDATE job SET state = 'newer' WHERE id IN ('b', 'd')");
 
     syncDevice(laptop);
-    assertThat(readJobs(laptop)).containsExactly("a=newer", "b=new", "c=new");
+    assertThat(readJobs(laptop)).containsExactly(expectedPinnedJob, "b=new", "c=new");
 
     laptop.getReplica().getSchema().clearPin();
     assertJobsEverywhere("a=newer", "b=newer", "c=new", "d=newer");
@@ -159,11 +172,7 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
         .filter(site -> site.isDepot() && !quorum.contains(site))
         .forEach(fleet::stopSite);
     quorum.forEach(fleet::startSite);
-    try {
-      assertRebuildShowsVersionWithItsRows();
-    } catch (AssertionError e) {
-      Assumptions.abort("broken (listed) pub38: " + e); // An expected failure.
-    }
+    assertRebuildShowsVersionWithItsRows();
   }
 
   private void assertRebuildShowsVersionWithItsRows() {
@@ -199,7 +208,7 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
     settleFleet();
     region.forEach(fleet::stopSite);
     publishMigration(
-        MIGRATION
+        UNCORRECTED_MIGRATION
             + "; CREATE TABLE copy(id TEXT PRIMARY KEY); INSERT INTO copy SELECT id FROM job");
     quorum.forEach(fleet::stopSite);
     region.forEach(fleet::startSite);
@@ -221,7 +230,7 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
             .orElseThrow()
             .getResidualEffects()
             .clock();
-    assertThat(Horizon.readHorizon(laptop.getReplica().getDatabase()).clock())
+    assertThat(GarbageCollectionHorizon.readHorizon(laptop.getReplica().getDatabase()).clock())
         .isGreaterThan(residualClock);
     return quorum;
   }
@@ -264,7 +273,8 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
 
   @Test
   void listsEditsThatHeadquartersMergedAfterTheDryRun() {
-    Migration migration = SimulatedFleet.planMigration(getSite(headquarters), replica -> MIGRATION);
+    Migration migration =
+        SimulatedFleet.planMigration(getSite(headquarters), replica -> UNCORRECTED_MIGRATION);
     commitSql(
         laptop,
         "UPDATE job SET state = 'late' WHERE id = 'c'; DELETE FROM job WHERE id = 'b'; INSERT INTO job VALUES ('e', 'added')");

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The order and the parts in which a device gets a backlog of batches with 100 edits each. */
@@ -59,6 +60,7 @@ class PullOrderTest extends SimulatedFleetTestBase {
   }
 
   @Test
+  @Tag("full")
   void delaysTheRegionByAtMostTheFirstPartAndBoundsTheReadAhead() {
     commitBatches(remoteDepot, "old", 40);
     commitBatches(homeDepot, "region", 2);

@@ -8,13 +8,18 @@ import io.syncline.sync.security.Role;
 import io.syncline.sync.wire.ClockSkewException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Depots reboot, so that no uptime connects their clocks to a confirmed time. */
+@Tag("full")
 class RebootedClockTest extends SimulatedFleetTestBase {
   private SimulatedSite headquarters;
   private SimulatedSite tablet;
@@ -67,6 +72,71 @@ class RebootedClockTest extends SimulatedFleetTestBase {
     syncDevice(tablet, headquarters);
 
     assertThat(readJobs(tablet)).containsExactly("pump=late");
+  }
+
+  /**
+   * Any number of depots and tablets boot with one error, while every authority is right or down.
+   */
+  @ParameterizedTest
+  @Tag("full")
+  @MethodSource("listSeeds")
+  void sitesThatBootFastWithoutAnAuthorityWinNothing(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    addDepots(random.nextInt(2, 6));
+    List<SimulatedSite> tablets = List.of(tablet, addDevice("second"), addDevice("third"));
+    settleFleet();
+    List<SimulatedSite> depots = fleet.getDepots();
+    int rightCount = random.nextInt(1, Math.min(3, depots.size()));
+    List<SimulatedSite> fastDepots = depots.subList(rightCount, depots.size());
+    Duration error = Duration.ofMinutes(random.nextInt(30, 3_000));
+    depots.forEach(fleet::stopSite);
+    fastDepots.forEach(depot -> rebootSite(depot, error));
+    commitSql(fastDepots.get(0), "UPDATE job SET state = 'fast depot'");
+    for (SimulatedSite depot : depots.subList(0, rightCount)) {
+      if (random.nextBoolean()) {
+        rebootSite(depot, Duration.ZERO);
+      }
+    }
+    for (SimulatedSite device : tablets) {
+      rebootSite(device, error);
+      commitSql(device, "UPDATE job SET state = 'fast tablet'");
+      assertThatThrownBy(() -> syncDevice(device, fastDepots.get(0))).hasMessageContaining("clock");
+    }
+    commitSql(laptop, "UPDATE job SET state = 'late'");
+
+    fleet.getSites().forEach(site -> setClockOffset(site, Duration.ZERO));
+    depots.stream().filter(SimulatedSite::isDown).forEach(SimulatedSite::start);
+    settleFleet();
+
+    assertThat(readJobs(headquarters)).containsExactly("pump=late");
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Integer.getInteger("seedCount", 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Tag("full")
+  void trustedTimeReachesEveryDepotOfARebootedFleet(boolean isHeadquartersUp) {
+    SimulatedSite lastDepot = addDepots(10);
+    fleet.getDepots().forEach(fleet::stopSite);
+    List<SimulatedSite> depots = fleet.getDepots().subList(1, 10);
+    depots.forEach(depot -> rebootSite(depot, Duration.ZERO));
+    depots.forEach(
+        depot -> commitSql(depot, "INSERT INTO job VALUES ('" + depot.getName() + "', 'new')"));
+    fleet.getScheduler().runFor(60_000);
+    assertThat(readJobs(lastDepot)).hasSize(2);
+    assertThat(lastDepot.findDepot().orElseThrow().getStats().problem()).contains("confirm-clock");
+
+    if (isHeadquartersUp) {
+      rebootSite(headquarters, Duration.ZERO);
+    } else {
+      lastDepot.getHost().setSynchronized(true);
+    }
+    fleet.getScheduler().runFor(60_000);
+
+    assertThat(readJobs(lastDepot)).hasSize(1 + depots.size());
   }
 
   @Test

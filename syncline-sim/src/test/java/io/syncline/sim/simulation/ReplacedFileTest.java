@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.device.SyncResult;
@@ -21,11 +21,13 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that a user restores, replaces or copies, also beneath a running process. */
+@Tag("full")
 class ReplacedFileTest extends SimulatedFleetTestBase {
   private SimulatedSite headquarters;
   private SimulatedSite laptop;

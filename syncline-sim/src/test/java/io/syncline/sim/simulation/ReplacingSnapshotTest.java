@@ -1,18 +1,20 @@
 package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.security.Role;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A snapshot that cannot be joined lacks a row that the laptop has received from another depot. */
+@Tag("full")
 class ReplacingSnapshotTest extends SimulatedFleetTestBase {
   private List<SimulatedSite> depots;
   private SimulatedSite laptop;
@@ -62,10 +64,13 @@ class ReplacingSnapshotTest extends SimulatedFleetTestBase {
     pullRowsFromHeadquarters(/* largeRowCount= */ 0);
     createBacklog(/* isSnapshotRequired= */ true);
 
-    List<String> deletedIds = syncAndListDeletedIds();
+    assertThatThrownBy(() -> syncDevice(laptop, depots.get(0)))
+        .hasMessageContainingAll("would hide 1 edits", "headquarters");
+    assertThat(queryStrings(laptop, "SELECT id FROM job")).contains("b");
 
-    // An expected failure.
-    assumeTrue(deletedIds.isEmpty(), "broken (listed) sync54: deletedIds=" + deletedIds);
+    fleet.startSite(fleet.getHeadquarters());
+    fleet.getScheduler().runFor(130_000);
+    assertThat(syncAndListDeletedIds()).isEmpty();
   }
 
   private List<String> syncAndListDeletedIds() {

@@ -7,8 +7,16 @@ import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.security.Role;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Truncation of the logs, and the sites that fall behind it. */
 class RetentionTest extends SimulatedFleetTestBase {
@@ -35,17 +43,56 @@ class RetentionTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void keepsARangeUntilEveryDepotHoldsIt() {
-    fleet.stopSite(depot);
-    commitSql(headquarters, "INSERT INTO job VALUES ('j1', 'new')");
+  void keepsAndReportsARangeUntilHeadquartersHoldsIt() {
+    fleet.stopSite(headquarters);
+    commitSql(depot, "INSERT INTO job VALUES ('j1', 'new')");
+    fleet.skipTime(Duration.ofDays(2));
     passRetention();
-    assertThat(countLogBytes(headquarters)).isPositive();
+    assertThat(countLogBytes(depot)).isPositive();
+    assertThat(depot.findDepot().orElseThrow().getStats().problem())
+        .contains("outgrown its retention");
 
-    fleet.startSite(depot);
+    fleet.startSite(headquarters);
     passRetention();
 
     assertThat(countLogBytes(headquarters)).isZero();
     assertThat(countLogBytes(depot)).isZero();
+    assertThat(depot.findDepot().orElseThrow().getStats().problem()).isNull();
+  }
+
+  /** Each absent depot leaves with an edit that no other site has. */
+  @ParameterizedTest
+  @CsvSource({"2, 1, true", "3, 2, false"})
+  void truncatesBesideAbsentDepotsAndLosesNoEdit(
+      int depotCount, int absentCount, boolean hasEnoughCopies) {
+    IntStream.range(2, depotCount).forEach(index -> fleet.addSite("depot" + index, Role.DEPOT));
+    List<SimulatedSite> presentDepots = new ArrayList<>(fleet.getDepots());
+    Random random = new Random(depotCount * 8L + absentCount);
+    for (int index = 0; index < absentCount; index++) {
+      SimulatedSite absent = presentDepots.remove(1 + random.nextInt(presentDepots.size() - 1));
+      presentDepots.forEach(peer -> fleet.getNetwork().blockLink(absent.getName(), peer.getName()));
+      commitSql(absent, "INSERT INTO job VALUES ('" + absent + "', 'single copy')");
+      fleet.stopSite(absent);
+    }
+    presentDepots.forEach(
+        site -> commitSql(site, "INSERT INTO job VALUES ('" + site + "', 'new')"));
+    passRetention();
+
+    assertThat(presentDepots).allMatch(site -> (countLogBytes(site) == 0) == hasEnoughCopies);
+
+    fleet.getNetwork().unblockAllLinks();
+    fleet.getDepots().stream().filter(SimulatedSite::isDown).forEach(fleet::startSite);
+    settleFleet();
+
+    assertThat(readJobs(device)).hasSize(depotCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1, true", "4, 1, true", "4, 2, false", "5, 2, true", "5, 3, false", "8, 5, true"})
+  @Tag("full")
+  void truncatesBesideAbsentDepotsInOtherFleets(
+      int depotCount, int absentCount, boolean hasEnoughCopies) {
+    truncatesBesideAbsentDepotsAndLosesNoEdit(depotCount, absentCount, hasEnoughCopies);
   }
 
   @Test

@@ -3,29 +3,33 @@ package io.syncline.sim.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.UnverifiedBatches;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.site.Headquarters;
 import java.io.File;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A depot goes on serving and writing after its revocation, as it would with a stolen key. */
+@Tag("full")
 class RevokedDepotTest extends SimulatedFleetTestBase {
   private static final String FORGED_SQL =
       """
@@ -211,7 +215,7 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
   }
 
   @Test
-  void pinnedDevicePushesAndReportsUntilItCanRebuild() {
+  void pinnedDeviceRebuildsAtItsOwnVersion() {
     device.getReplica().getSchema().setPin(1);
     revokeStolenDepot();
     receiveForgedEdits();
@@ -221,7 +225,8 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
     SyncResult result = syncDevice(device, headquarters);
 
     assertThat(result.pushedEditCount()).isOne();
-    assertThat(result.pullProblem()).contains("revoked depot", "pin");
+    assertThat(result.pullProblem()).isNull();
+    assertThat(result.schemaVersion()).isOne();
     assertThat(readJobs(device)).containsExactly("j1=new", "j2=new", "j3=own");
     device.getReplica().getDatabase().runInTransaction(device.getReplica().getSchema()::clearPin);
     assertConverged("j1=new", "j2=new", "j3=own");
@@ -232,6 +237,7 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
       strings = {
         "ALTER TABLE job RENAME state TO phase",
         "ALTER TABLE job RENAME TO task",
+        "DROP TABLE job",
         "UPDATE job SET state = upper(state)"
       })
   void pinnedDeviceRemovesForgedWritesAndKeepsOwnOnes(String migration) {
@@ -256,10 +262,90 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
     fleet.awaitResult(
         fleet.publishMigration(headquarters, replica -> "ALTER TABLE job DROP state"));
 
-    assertThat(syncDevice(device, headquarters).pullProblem()).contains("revoked depot", "pin");
+    assertThat(syncDevice(device, headquarters).pullProblem()).isNull();
+    assertThat(readJobs(device)).isEqualTo(INITIAL_JOBS);
+  }
 
-    assertThat(queryStrings(device, "SELECT id FROM job WHERE state IS NOT 'forged' ORDER BY id"))
-        .containsExactly("j1", "j2");
+  @Test
+  void pinnedDeviceWithoutABaseRebuildsAtTheLatestVersionAndRejectsWrites() {
+    device.getReplica().getSchema().setPin(1);
+    revokeStolenDepot();
+    receiveForgedEdits();
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
+    DurableFiles.deleteRecursively(headquarters.getDirectory().resolve("bases"));
+    commitSql(device, "INSERT INTO job VALUES ('j3', 'own')");
+
+    SyncResult result = syncDevice(device, headquarters);
+
+    assertThat(result.pushedEditCount()).isOne();
+    assertThat(result.pullProblem()).isNull();
+    assertThat(readJobs(device)).containsExactly("j1=new", "j2=new", "j3=own");
+    assertThat(device.getReplica().getSchema().getPin()).hasValue(2);
+    assertThatThrownBy(() -> commitSql(device, "DELETE FROM job"))
+        .hasMessageContaining("syncline unpin");
+    assertConverged("j1=new", "j2=new", "j3=own");
+  }
+
+  /** Without headquarters, the device cannot know whether it will return with a base. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void pinnedDeviceReportsForgedRowsWhileHeadquartersIsUnreachable(boolean doesHeadquartersReturn) {
+    SimulatedSite depot = fleet.addSite("honest", Role.DEPOT);
+    fleet.addSite("second", Role.DEPOT);
+    device.getReplica().getSchema().setPin(1);
+    revokeStolenDepot();
+    receiveForgedEdits();
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
+    commitSql(device, "INSERT INTO job VALUES ('j3', 'own')");
+    fleet.stopSite(headquarters);
+
+    SyncResult result = syncDevice(device, depot);
+
+    assertThat(result.pushedEditCount()).isOne();
+    assertThat(result.pullProblem()).contains("revoked depot forged", "raise or remove the pin");
+    if (doesHeadquartersReturn) {
+      fleet.startSite(headquarters);
+    } else {
+      device.getReplica().getSchema().setPin(2);
+    }
+    fleet.getScheduler().runFor(40_000);
+    assertThat(syncDevice(device, depot).pullProblem()).isNull();
+    assertThat(readJobs(device)).containsExactly("j1=new", "j2=new", "j3=own");
+    assertThat(device.getReplica().getSchema().getVersion())
+        .isEqualTo(doesHeadquartersReturn ? 1 : 2);
+  }
+
+  @Test
+  void pinnedDeviceRebuildsFromAnEarlierBaseThroughAnotherDepot() {
+    SimulatedSite depot = fleet.addSite("honest", Role.DEPOT);
+    device.getReplica().getSchema().setPin(2);
+    fleet.awaitResult(
+        fleet.publishMigration(headquarters, replica -> "INSERT INTO job VALUES ('j3', 'seed')"));
+    commitSql(depot, "INSERT INTO job VALUES ('j4', 'logged')");
+    revokeStolenDepot();
+    receiveForgedEdits();
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "DROP TABLE job"));
+    for (File base : headquarters.getDirectory().resolve("bases").toFile().listFiles()) {
+      assertThat(base.getName().startsWith("V1-") || base.delete()).isTrue();
+    }
+
+    assertThat(syncDevice(device, depot).pullProblem()).isNull();
+    assertThat(readJobs(device)).containsExactly("j1=new", "j2=new", "j3=seed", "j4=logged");
+  }
+
+  @Test
+  void deletesABaseThatTheLogNoLongerContinues() {
+    fleet.awaitResult(fleet.publishMigration(headquarters, replica -> "ALTER TABLE job ADD note"));
+    commitSql(headquarters, "UPDATE job SET note = 'later'");
+    Path baseDirectory = headquarters.getDirectory().resolve("bases");
+    assertThat(baseDirectory).isNotEmptyDirectory();
+
+    for (int week = 0; week < 7; week++) {
+      fleet.skipTime(Duration.ofDays(7));
+      fleet.getScheduler().runFor(400_000);
+    }
+
+    assertThat(baseDirectory).isEmptyDirectory();
   }
 
   @Test
@@ -281,9 +367,10 @@ class RevokedDepotTest extends SimulatedFleetTestBase {
     syncDevice(device, stolen);
     device.getReplica().getDatabase().execute("DELETE FROM _syncline_sealed");
 
-    assertThat(syncDevice(device, headquarters).pullProblem()).contains("syncline skip");
-
-    assertThat(readJobs(device)).contains("j3=own");
+    for (int round = 0; round < 2; round++) {
+      assertThat(syncDevice(device, headquarters).pullProblem()).contains("syncline skip");
+      assertThat(readJobs(device)).contains("j3=own");
+    }
   }
 
   @Test

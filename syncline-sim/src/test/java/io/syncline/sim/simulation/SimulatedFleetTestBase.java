@@ -2,9 +2,9 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.security.Role;

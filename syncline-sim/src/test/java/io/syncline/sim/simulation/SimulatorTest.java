@@ -11,10 +11,13 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulatorTest {
-  private static final int QUICK_SEED_COUNT = 40;
+  private static final int SEED_COUNT = 40;
 
   private static Path directory;
   private static Simulator simulator;
@@ -30,13 +33,29 @@ class SimulatorTest {
     DurableFiles.deleteRecursively(directory);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {SEED_COUNT + 1, SEED_COUNT + 2, SEED_COUNT + 3})
+  void keepsEveryPromise(long seed) {
+    assertThat(simulator.runSeed(seed).violations()).isEmpty();
+  }
+
   @Test
-  void keepsEveryPromiseOnTheQuickSeeds() {
+  @Tag("full")
+  void keepsEveryPromiseWithPartitions() {
+    Simulator partitioned = new Simulator(directory.resolve("partitioned"), null, true);
+
+    LongStream.rangeClosed(1, 8)
+        .parallel()
+        .forEach(
+            seed ->
+                assertThat(partitioned.runSeed(seed).violations()).as("seed=%d", seed).isEmpty());
+  }
+
+  @Test
+  @Tag("full")
+  void keepsEveryPromiseAndReachesRareFaults() {
     List<RunResult> results =
-        LongStream.rangeClosed(1, QUICK_SEED_COUNT)
-            .parallel()
-            .mapToObj(simulator::runSeed)
-            .toList();
+        LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(simulator::runSeed).toList();
 
     assertThat(results)
         .allSatisfy(
@@ -52,6 +71,7 @@ class SimulatorTest {
   }
 
   @Test
+  @Tag("full")
   void producesTheSameTraceForTheSameSeed() {
     Simulator secondSimulator = new Simulator(directory.resolve("second"));
     Set<Long> traceHashes = new HashSet<>();

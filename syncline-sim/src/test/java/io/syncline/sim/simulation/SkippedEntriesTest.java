@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sync.security.Role;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A site whose applied vector covers an entry that release 0.2.0 did not merge. */
+@Tag("full")
 class SkippedEntriesTest extends SimulatedFleetTestBase {
   @ParameterizedTest
   @CsvSource({"DEVICE, true", "DEPOT, true", "DEVICE, false", "DEPOT, false"})

@@ -4,17 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A depot's WAL files while devices pull slowly and one stalls with its connection open. */
+@Tag("full")
 class SlowReaderTest extends SimulatedFleetTestBase {
   private static final int ROW_COUNT = ScenarioSize.scaleCount(20_000);
   private static final int REWRITE_COUNT = Math.max(20, ScenarioSize.scaleCount(100));

@@ -3,14 +3,14 @@ package io.syncline.sim.simulation;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.device.SyncResult;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -75,8 +75,11 @@ final class ThreadedFleet implements AutoCloseable {
                     List.of(depot.getAddress())));
     return registerResource(
         Futures.awaitResult(
-            SiteJoiner.joinFleet(
-                environment, directory.resolve(name), credentials.get(0), JoinOptions.DEFAULT)));
+            SiteBootstrapper.bootstrapSite(
+                environment,
+                directory.resolve(name),
+                credentials.get(0),
+                BootstrapOptions.DEFAULT)));
   }
 
   CompletableFuture<SyncResult> startRound(Site device) {

@@ -2,14 +2,17 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.sim.simulation.fleet.Frames;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.PackedEntries;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.protocol.wire.Message.BodyCase;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,8 +81,21 @@ class WorkingDayTest extends SimulatedFleetTestBase {
 
   @Test
   void aStopStoresTheDeferredReceipts() {
+    fleet.getScheduler().disableStalls(); // A stall can put two commits into one batch.
+
     startWatching();
+    AtomicInteger receiptCount = new AtomicInteger();
+    fleet
+        .getNetwork()
+        .addObserver(
+            (source, destination, frame) -> {
+              if (Frames.getKind(frame) == BodyCase.RECEIPT) {
+                receiptCount.incrementAndGet();
+              }
+            });
     commitJobs(laptop, 5, 200, depot);
+    fleet.waitUntil("the fifth receipt has arrived", () -> receiptCount.get() == 5);
+    assertThat(readJobs(depot)).hasSize(commitCount);
     assertThat(laptop.getReplica().getStatus().pendingEditCount()).isEqualTo(4);
 
     fleet.stopSite(laptop);

@@ -2,121 +2,147 @@ package io.syncline.sim.storm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.sim.storm.StormRecords.BatchRecord;
+import io.syncline.sim.storm.StormRecords.AppliedRecord;
+import io.syncline.sim.storm.StormRecords.BaselineRecord;
 import io.syncline.sim.storm.StormRecords.CheckRecord;
-import io.syncline.sim.storm.StormRecords.ConvergenceRecord;
-import io.syncline.sim.storm.StormRecords.MachineRecord;
+import io.syncline.sim.storm.StormRecords.ClientRecord;
+import io.syncline.sim.storm.StormRecords.DigestRecord;
+import io.syncline.sim.storm.StormRecords.HeadsRecord;
+import io.syncline.sim.storm.StormRecords.Milestone;
+import io.syncline.sim.storm.StormRecords.MilestoneRecord;
+import io.syncline.sim.storm.StormRecords.PushRecord;
+import io.syncline.sim.storm.StormRecords.RoundRecord;
 import io.syncline.sim.storm.StormRecords.SaveRecord;
-import io.syncline.sim.storm.StormRecords.SyncRecord;
-import io.syncline.sync.security.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StormReportTest {
   private static final long STREAM_ID = 7;
-  private static final int WRITER_ID = 10;
+  private static final String DEPOT = Bundle.getDepotName(0);
+  private static final String LAPTOP = Bundle.getLaptopName(0);
+
+  /** Each author has 200 edits, and the last laptop is simulated. */
   private static final StormPlan PLAN =
       new StormPlan(
-          0.01,
-          1,
-          0,
-          0,
-          List.of("127.0.0.1:7400"),
-          3,
-          1,
-          List.of(WRITER_ID),
-          List.of(20, 21, 22),
-          List.of());
+          0.01, 1, 0, 0, 1000, List.of("127.0.0.1:7400"), 1, List.of(10), List.of(20, 21, 22, 23));
 
   @TempDir Path directory;
+  private final List<Record> records = new ArrayList<>();
 
   @BeforeEach
-  void recordAllButTheLastCheck() throws IOException {
-    appendRecord(new MachineRecord(0, 2, 1, 2));
-    appendRecord(new SaveRecord(0, List.of(0.1), 0));
-    appendRecord(new BatchRecord(STREAM_ID, 1, WRITER_ID));
-    appendRecord(new ConvergenceRecord(Role.DEPOT, 0, 9000, "digest", 2));
-    appendRecord(new ConvergenceRecord(Role.DEVICE, 0, 9000, "digest", 2));
-    for (int index = 0; index < PLAN.laptopCount(); index++) {
-      appendRecord(new SyncRecord(index, PLAN.findKind(index), 0, 1000, 2000, 3, List.of(100L), 1));
+  void createRecordsOfCompleteRun() {
+    PLAN.laptopSiteIds().forEach(siteId -> records.add(new PushRecord(siteId, 1, 200, 2000)));
+    records.add(new ClientRecord(3, 9000, 100, 0));
+    records.add(new DigestRecord(DEPOT, "digest", 6));
+    for (int index = 0; index < PLAN.countMeasuredLaptops(); index++) {
+      String name = Bundle.getLaptopName(index);
+      records.add(new BaselineRecord(name, 2, 2, 3));
+      records.add(new MilestoneRecord(name, Milestone.CONNECT, 1000));
+      records.add(new MilestoneRecord(name, Milestone.BACKLOG, 4000));
+      records.add(new RoundRecord(name, 9000, DEPOT, false, 100));
+      records.add(new SaveRecord(name, List.of(0.1), 0));
+      records.add(new DigestRecord(name, "digest", 6));
+      records.add(new CheckRecord(name, 1, List.of()));
     }
-    appendRecord(createCheck(0, 1, List.of()));
-    appendRecord(createCheck(1, 1, List.of()));
   }
 
   @Test
-  void acceptsACompleteRunAndDividesByTheUncontendedSync() throws IOException {
-    appendRecord(createCheck(2, 1, List.of()));
-
+  void acceptsCompleteRunAndDividesByBaseline() throws IOException {
     assertThat(printReport())
-        .contains("p99_over_lone=1.50", "max_minus_lone_s=1.000", "contents=ok");
+        .contains(
+            "all_push_s count=1 min=1.000",
+            "all_backlog_over_baseline count=1 min=1.500",
+            "all_complete_s count=1 min=8.000",
+            "contents=ok");
   }
 
   @Test
-  void keepsLaptopInHeadlineGroupUnlessInjectedFaultOverlapsItsSync() throws IOException {
-    assertThat(printReport(InjectedFault.parseFault("0@5-9"), InjectedFault.parseFault("1,2@0-9")))
-        .contains("backlog_no_fault")
-        .doesNotContain("backlog_fault");
-    assertThat(printReport(InjectedFault.parseFault("0@3-9")))
-        .contains("backlog_fault")
-        .doesNotContain("backlog_no_fault");
+  void endsCompleteTimeAtFirstVectorThatCoversTheDepotsHeads() throws IOException {
+    records.add(new HeadsRecord(LAPTOP, DEPOT, Map.of(STREAM_ID, 5L)));
+    records.add(new AppliedRecord(LAPTOP, 5000, Map.of(STREAM_ID, 4L)));
+    records.add(new AppliedRecord(LAPTOP, 6000, Map.of(STREAM_ID, 5L)));
+
+    assertThat(printReport()).contains("all_complete_s count=1 min=5.000");
+  }
+
+  @Test
+  void countsBatchOnTwoDepotsOnce() throws IOException {
+    records.remove(new PushRecord(20, 1, 200, 2000));
+    records.addAll(
+        List.of(
+            new PushRecord(20, 1, 100, 2000),
+            new PushRecord(20, 1, 100, 3000),
+            new PushRecord(20, 2, 100, 4000)));
+
+    assertThat(printReport()).contains("all_push_s count=1 min=3.000");
+  }
+
+  @Test
+  void keepsUnfinishedLaptopInPercentiles() throws IOException {
+    records.remove(new MilestoneRecord(LAPTOP, Milestone.BACKLOG, 4000));
+
+    assertThat(printReport()).contains("all_backlog_s count=1 min=Infinity");
+  }
+
+  @Test
+  void groupsLaptopAsFaultedOnlyIfFaultOverlapsItsSync() throws IOException {
+    assertThat(printReport("0@5-9", "1,2@0-9"))
+        .contains("\nno_fault_backlog_s")
+        .doesNotContain("\nfault_");
+    assertThat(printReport("0@3-9"))
+        .contains("\nfault_backlog_s", "all_backlog_s count=1")
+        .doesNotContain("no_fault_");
   }
 
   @Test
   void reportsLostSave() throws IOException {
-    appendRecord(new SaveRecord(1, List.of(), 0));
+    records.add(new SaveRecord(LAPTOP, List.of(), 0));
 
-    assertThat(printReport()).contains("saved rows: expected=3, actual=2");
+    assertThat(printReport()).contains("saved rows: expected=7, actual=6", "contents=failed");
   }
 
-  @Test
-  void reportsAMissingLaptop() throws IOException {
-    assertThat(printReport()).contains("checked laptops: expected=3, actual=2", "contents=failed");
-  }
+  @ParameterizedTest
+  @ValueSource(
+      classes = {PushRecord.class, ClientRecord.class, CheckRecord.class, DigestRecord.class})
+  void failsWithOneRecordMissing(Class<?> type) throws IOException {
+    records.remove(records.stream().filter(type::isInstance).findFirst().orElseThrow());
 
-  @Test
-  void reportsAnAuthorThatTheVectorDoesNotCover() throws IOException {
-    appendRecord(createCheck(2, 0, List.of()));
-
-    assertThat(printReport()).contains("laptop 2 shows other authors", "contents=failed");
+    assertThat(printReport()).contains("expected=", "contents=failed");
   }
 
   @Test
   void reportsWrongRows() throws IOException {
-    appendRecord(createCheck(2, 1, List.of("asset: wrong row")));
+    records.add(new CheckRecord(LAPTOP, 1, List.of("asset: wrong row")));
 
-    assertThat(printReport()).contains("laptop 2: asset: wrong row", "contents=failed");
+    assertThat(printReport()).contains("laptop0: asset: wrong row", "contents=failed");
   }
 
   @Test
-  void reportsADifferentDigestOfARestartedDepot() throws IOException {
-    appendRecord(createCheck(2, 1, List.of()));
-    appendRecord(new ConvergenceRecord(Role.DEPOT, 0, 9500, "other", 2));
+  void reportsDifferentDigestOfRestartedDepot() throws IOException {
+    records.add(new DigestRecord(DEPOT, "other", 6));
 
     assertThat(printReport()).contains("distinct digests: expected=1, actual=2", "contents=failed");
   }
 
-  private static CheckRecord createCheck(int laptopIndex, long offset, List<String> differences) {
-    String authorHash =
-        CheckRecord.hashSiteIds(Stream.of(WRITER_ID, PLAN.laptopSiteIds().get(laptopIndex)));
-    return new CheckRecord(laptopIndex, Map.of(STREAM_ID, offset), authorHash, 1, differences);
-  }
-
-  private void appendRecord(Record record) throws IOException {
-    StormRecords.appendRecord(directory, record);
-  }
-
-  private String printReport(InjectedFault... faults) throws IOException {
+  private String printReport(String... faults) throws IOException {
+    Path recordDirectory = Files.createTempDirectory(directory, "records");
+    records.forEach(record -> StormRecords.appendRecord(recordDirectory, record));
     StringWriter text = new StringWriter();
-    new StormReport(PLAN, directory, List.of(faults)).printFigures(new PrintWriter(text));
+    new StormReport(
+            PLAN, recordDirectory, Stream.of(faults).map(InjectedFault::parseFault).toList())
+        .printFigures(new PrintWriter(text));
     return text.toString();
   }
 }

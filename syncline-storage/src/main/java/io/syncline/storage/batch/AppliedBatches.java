@@ -3,9 +3,16 @@ package io.syncline.storage.batch;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
+import io.syncline.core.batch.PartitionGroup;
+import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.log.AppliedVectorStore;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,13 +21,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Records which batches were applied, to skip duplicates and to apply each chain in order. Batches
@@ -41,6 +48,9 @@ public final class AppliedBatches {
 
   private final Database database;
 
+  /** The clocks above {@code afterClock}, up to {@code lastClock}. */
+  public record ClockRange(long afterClock, long lastClock) {}
+
   public AppliedBatches(Database database) {
     this.database = database;
   }
@@ -48,9 +58,8 @@ public final class AppliedBatches {
   public static void createTables(Database database) {
     database.executeScript(CREATE_CHAIN_TABLE);
     database.executeScript(
-        """
-        CREATE TABLE _syncline_skipped(site_id INTEGER, hash BLOB, PRIMARY KEY(site_id, hash)) WITHOUT ROWID;
-        CREATE TABLE _syncline_vector(stream_id INTEGER PRIMARY KEY, end_offset INTEGER NOT NULL)""");
+        "CREATE TABLE _syncline_skipped(site_id INTEGER, hash BLOB, PRIMARY KEY(site_id, hash)) WITHOUT ROWID");
+    new AppliedVectorStore(database).createTables();
   }
 
   /** Converts the stored batches of format version 1, and its record of each applied batch. */
@@ -109,17 +118,42 @@ public final class AppliedBatches {
     return List.copyOf(unapplied);
   }
 
-  /** Returns whether the predecessor is applied, skipped or does not exist. */
+  /**
+   * Returns whether the predecessor is known to be applied, is skipped, does not exist or is
+   * outside the subscription.
+   */
   public boolean isPredecessorApplied(BatchHeader header) {
-    if (header.sequence() == 1) {
+    if (header.sequence() == 1 || !isPredecessorSubscribed(header)) {
       return true;
     }
     AppliedChain chain = readChain(header.siteId());
     return chain.containsHash(header.predecessor())
-        // The floor also covers the batches of a fork.
         || (chain.coversHead(header.getPredecessorHead())
-            && !new HeldBatches(database).contains(header.predecessor()))
+            && isOnAppliedBranch(header, chain)
+            && !new QuarantinedBatchStore(database).contains(header.predecessor()))
         || isSkipped(header.siteId(), header.predecessor());
+  }
+
+  private boolean isPredecessorSubscribed(BatchHeader header) {
+    PartitionGroup group = header.group();
+    return group == null
+        || new PartitionStore(database).getSubscription().contains(group.predecessorPartitionId());
+  }
+
+  /**
+   * Returns whether a predecessor below the floor of {@code chain} is forgotten, and not a fork's
+   * batch in transit. The chain of the residual batches has no forks.
+   */
+  private boolean isOnAppliedBranch(BatchHeader header, AppliedChain chain) {
+    SegmentLink link = header.segmentLink();
+    return header.siteId() == Migration.RESIDUAL_SITE_ID
+        || chain.containsPredecessorSegment(header)
+        || chain.isBelowVersion1Floor(header.getPredecessorHead())
+        || (link.receiptOffset() > 0
+            && getVector().getOffset(link.receiptStreamId()) >= link.receiptOffset())
+        || new SealedBatches(database)
+            .listBatches(header.sequence() - 1, 1).stream()
+                .anyMatch(own -> own.header().equals(header));
   }
 
   /** Returns whether the batch at a {@link ChainHead#getForkClock} is applied. */
@@ -128,18 +162,24 @@ public final class AppliedBatches {
   }
 
   /**
-   * Returns the greatest clock of the recent batches that another copy of this site sealed, or 0.
+   * Returns the greatest clock of the recent batches on other branches of this site's chain, or 0.
+   * Another copy of the site sealed them, or this file did before a batch of its previous file
+   * became the head.
    */
   public long findForkClock(int ownSiteId) {
     SealedBatches sealed = new SealedBatches(database);
-    long headSequence = sealed.getChainHead().sequence();
-    List<ChainHead> entries = readChain(ownSiteId).listEntries();
+    ChainHead head = sealed.getChainHead();
+    AppliedChain chain = readChain(ownSiteId);
+    if (chain.getMaxBatchClock() > head.maxClock()) {
+      return chain.getMaxBatchClock();
+    }
+    List<ChainHead> entries = chain.listEntries();
     Map<Long, Long> countsBySequence =
         entries.stream().collect(Collectors.groupingBy(ChainHead::sequence, Collectors.counting()));
     return entries.stream()
         .filter(
             entry ->
-                entry.sequence() > headSequence
+                entry.sequence() > head.sequence()
                     || (countsBySequence.getOrDefault(entry.sequence(), 0L) > 1
                         && !sealed.canContain(entry)))
         .mapToLong(ChainHead::maxClock)
@@ -156,7 +196,8 @@ public final class AppliedBatches {
 
   /** Deletes the vector and the records of applied batches. Skip records stay. */
   public void clear() {
-    database.executeScript("DELETE FROM _syncline_chain; DELETE FROM _syncline_vector");
+    database.executeScript("DELETE FROM _syncline_chain");
+    new AppliedVectorStore(database).clearVector();
   }
 
   /** Records {@code batches}, each site's in chain order, with one write per site. */
@@ -165,7 +206,7 @@ public final class AppliedBatches {
     for (Batch batch : batches) {
       BatchHeader header = batch.header();
       AppliedChain chain = chains.computeIfAbsent(header.siteId(), this::readChain);
-      chain.addEntry(batch.toChainHead());
+      chain.addBatch(batch);
       if (!batch.isEnvelope()) {
         chain.recordVersion(header.schemaVersion(), header.minClock());
       }
@@ -175,14 +216,25 @@ public final class AppliedBatches {
 
   /**
    * Keeps only the latest batch, about 45 bytes, of each site other than {@code ownSiteId} that has
-   * not written for 35 days. Runs short transactions, so call it outside one.
+   * not written for 35 days. A forked chain stays, because any of its branches can continue. So
+   * does a partitioned one, whose segments identify a repeated part of a group. Runs short
+   * transactions, so call it outside one.
    */
   public void trimIdleChains(int ownSiteId, long nowMillis) {
+    trimIdleChains(Set.of(ownSiteId), nowMillis);
+  }
+
+  /** Like {@link #trimIdleChains(int, long)}, but keeps the chains of all {@code keptSiteIds}. */
+  public void trimIdleChains(Set<Integer> keptSiteIds, long nowMillis) {
     long maxClock = Timestamp.toClock(nowMillis - IDLE_MILLIS);
     List<Integer> siteIds = new ArrayList<>();
     forEachChain(
         (siteId, chain) -> {
-          if (siteId != ownSiteId && chain.getEntryCount() > 1 && chain.getMaxClock() < maxClock) {
+          if (!keptSiteIds.contains(siteId)
+              && chain.getEntryCount() > 1
+              && chain.getMaxClock() < maxClock
+              && chain.isLinear()
+              && !chain.isPartitioned()) {
             siteIds.add(siteId);
           }
         });
@@ -191,6 +243,19 @@ public final class AppliedBatches {
           siteIds.subList(index, Math.min(siteIds.size(), index + CHAINS_PER_TRANSACTION));
       database.runInTransaction(() -> trimChains(part));
     }
+  }
+
+  /** Deletes from a snapshot the chains of the sites that have no batch in {@code subscription}. */
+  public void retainChains(Subscription subscription) {
+    Map<Integer, AppliedChain> chains = new TreeMap<>();
+    forEachChain(
+        (siteId, chain) -> {
+          if (chain.retainPartitions(subscription)) {
+            chains.put(siteId, chain);
+          }
+        });
+    database.execute("DELETE FROM _syncline_chain");
+    chains.forEach(this::writeChain);
   }
 
   /** Removes the record of an own batch that no other site has received. */
@@ -211,6 +276,15 @@ public final class AppliedBatches {
     return readChain(siteId).encode();
   }
 
+  /** Like {@link #encodeChain(int)}, for a replica with {@code subscription}. */
+  public byte[] encodeChain(int siteId, Subscription subscription) {
+    AppliedChain chain = readChain(siteId);
+    if (!subscription.isAll()) {
+      chain.retainPartitions(subscription);
+    }
+    return chain.encode();
+  }
+
   /** Returns whether every batch in another replica's {@code encodedChain} is applied here. */
   public boolean containsChain(int siteId, byte[] encodedChain) {
     return AppliedChain.decode(encodedChain).isContainedIn(readChain(siteId), true);
@@ -223,14 +297,37 @@ public final class AppliedBatches {
   public boolean isChainProvenIn(AppliedBatches other, int siteId) {
     AppliedChain otherChain = other.readChain(siteId);
     List<ChainHead> entries = readChain(siteId).listEntries();
-    boolean isLinear =
-        IntStream.range(1, entries.size())
-            .allMatch(
-                index -> entries.get(index).sequence() == entries.get(index - 1).sequence() + 1);
+    boolean isLinear = readChain(siteId).isLinear();
+
     return entries.stream().allMatch(otherChain::coversHead)
         && entries.stream()
             .skip(isLinear ? Math.max(0, entries.size() - 1) : 0)
             .allMatch(entry -> otherChain.containsHash(entry.hash()));
+  }
+
+  /**
+   * Covers the batches of {@code ownSiteId} that {@code source} has applied, and that this file has
+   * neither applied nor sealed. A batch that a restore has copied counts as missing while it is
+   * held.
+   */
+  public Optional<ClockRange> findMissingClocks(Database source, int ownSiteId) {
+    return readChain(ownSiteId)
+        .findMissingClocks(
+            new AppliedBatches(source).readChain(ownSiteId),
+            entry ->
+                database.queryLong(
+                            "SELECT 1 FROM _syncline_sealed WHERE sequence = ? AND hash = ?",
+                            entry.sequence(),
+                            entry.hash())
+                        != 0
+                    && !new QuarantinedBatchStore(database).contains(entry.hash()));
+  }
+
+  /** Returns whether a batch of {@code schemaVersion} or a later one is applied. */
+  public boolean hasBatchOfVersion(int schemaVersion) {
+    List<Integer> versions = new ArrayList<>();
+    forEachChain((siteId, chain) -> chain.findVersion(Long.MAX_VALUE).ifPresent(versions::add));
+    return versions.stream().anyMatch(version -> version >= schemaVersion);
   }
 
   public long getMaxClock(int siteId) {
@@ -242,10 +339,26 @@ public final class AppliedBatches {
     return readChain(time.siteId()).mayContainClock(time.clock(), excludedHashes);
   }
 
+  /** Returns, per partition id, the {@link #getMaxClocks} of that partition's batches. */
+  public Map<Integer, Map<Integer, Long>> getMaxClocksByPartition() {
+    Map<Integer, Map<Integer, Long>> clocks = new TreeMap<>();
+    forEachChain(
+        (siteId, chain) ->
+            chain
+                .getPartitionHeads()
+                .listHeads()
+                .forEach(
+                    head ->
+                        clocks
+                            .computeIfAbsent(head.partitionId(), unused -> new TreeMap<>())
+                            .merge(siteId, head.maxClock(), Math::max)));
+    return clocks;
+  }
+
   /** Returns, per site id, the greatest clock of its applied batches. */
   public Map<Integer, Long> getMaxClocks() {
     Map<Integer, Long> clocks = new TreeMap<>();
-    forEachChain((siteId, chain) -> clocks.put(siteId, chain.getMaxClock()));
+    forEachChain((siteId, chain) -> clocks.merge(siteId, chain.getMaxClock(), Math::max));
     return clocks;
   }
 
@@ -271,22 +384,13 @@ public final class AppliedBatches {
   }
 
   /** Returns, per stream, the offset up to which every batch is applied or held. */
-  public Map<Long, Long> getVector() {
-    Map<Long, Long> vector = new TreeMap<>();
-    database.forEachRow(
-        "SELECT stream_id, end_offset FROM _syncline_vector",
-        row -> vector.put(row.getLong(0), row.getLong(1)));
-    return vector;
+  public VersionVector getVector() {
+    return new AppliedVectorStore(database).readVector();
   }
 
   /** Raises the given streams' offsets. */
   public void advanceVector(Map<Long, Long> offsets) {
-    offsets.forEach(
-        (streamId, offset) ->
-            database.execute(
-                "INSERT INTO _syncline_vector VALUES (?1, ?2) ON CONFLICT DO UPDATE SET end_offset = max(end_offset, ?2)",
-                streamId,
-                offset));
+    new AppliedVectorStore(database).advanceVector(new VersionVector(offsets).listHeads());
   }
 
   /** Adds everything that another replica's file has recorded. */
@@ -300,18 +404,17 @@ public final class AppliedBatches {
     source.forEachRow(
         "SELECT site_id, hash FROM _syncline_skipped",
         row -> recordSkipped(row.getInt(0), row.getHash(1)));
-    advanceVector(new AppliedBatches(source).getVector());
-    new AwaitedWrites(database).unblockAllDependents();
+    new AppliedVectorStore(database)
+        .advanceVector(new AppliedBatches(source).getVector().listHeadsAhead(getVector()));
+    new AnnouncedCuts(database).copyFrom(source);
   }
 
   /** Returns the sites of which this file has applied a batch that {@code other} may lack. */
   public Set<Integer> findSitesMissingFrom(Database other) {
     AppliedBatches otherBatches = new AppliedBatches(other);
     // A floor also covers the batches of a fork, so it only confirms what the vectors imply.
-    Map<Long, Long> otherVector = otherBatches.getVector();
-    boolean isCovered =
-        getVector().entrySet().stream()
-            .allMatch(item -> item.getValue() <= otherVector.getOrDefault(item.getKey(), 0L));
+    boolean isCovered = otherBatches.getVector().covers(getVector());
+
     Set<Integer> heldSiteIds =
         Set.copyOf(
             other.queryList("SELECT DISTINCT site_id FROM _syncline_held", row -> row.getInt(0)));
@@ -330,13 +433,13 @@ public final class AppliedBatches {
   private void trimChains(List<Integer> siteIds) {
     Map<Integer, AppliedChain> chains = new TreeMap<>();
     for (int siteId : siteIds) {
-      chains.computeIfAbsent(siteId, this::readChain).retainEntries(1);
+      chains.computeIfAbsent(siteId, this::readChain).retainLatestEntry();
       database.execute("DELETE FROM _syncline_chain WHERE site_id = ?", siteId);
     }
     chains.forEach(this::writeChain);
   }
 
-  boolean isSkipped(int siteId, Hash hash) {
+  public boolean isSkipped(int siteId, Hash hash) {
     return database.queryLong(
             "SELECT 1 FROM _syncline_skipped WHERE site_id = ? AND hash = ?", siteId, hash)
         != 0;
@@ -348,7 +451,7 @@ public final class AppliedBatches {
         row -> consumer.accept(row.getInt(0), AppliedChain.decode(row.getBytes(1))));
   }
 
-  private AppliedChain readChain(int siteId) {
+  AppliedChain readChain(int siteId) {
     return database
         .queryFirst(
             "SELECT record FROM _syncline_chain WHERE site_id = ?",

@@ -1,23 +1,36 @@
 package io.syncline.storage.batch;
 
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
+import io.syncline.core.batch.PartitionGroup;
+import io.syncline.core.batch.PartitionGroup.Link;
+import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.partition.Partitions;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
+import io.syncline.storage.batch.AppliedBatches.ClockRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica remembers of one site's applied batches: the latest {@link #MAX_ENTRY_COUNT} by
@@ -25,15 +38,18 @@ import java.util.stream.Stream;
  *
  * <p>Layout, in varints: {@code floorSequence}, {@code floorClock}, {@code version1FloorClock};
  * then per entry, oldest first, the sequence, the 16 bytes of the hash, and the signed difference
- * from the previous clock. {@link #VERSIONS_MARKER} and pairs of a schema version and its first
- * clock can follow.
+ * from the previous clock. {@link #SECTION_MARKER} and pairs of a schema version and its first
+ * clock can follow, and then a second marker and the {@link AppliedSegments}. In a partitioned
+ * fleet, a marker and the sized {@link PartitionHeads} precede all of that, and each entry ends
+ * with 0 if it is outside the subscription, or else with its number of clocks and its partition id
+ * XORed with the previous one.
  */
 final class AppliedChain {
   static final int MAX_ENTRY_COUNT = 64;
   private static final int MAX_VERSION_COUNT = 8;
 
-  /** A padded varint 0, which no sequence is encoded as. */
-  private static final byte[] VERSIONS_MARKER = {(byte) 0x80, 0};
+  /** A padded varint 0, which no sequence or schema version is encoded as. */
+  private static final byte[] SECTION_MARKER = {(byte) 0x80, 0};
 
   private final Map<Hash, ChainHead> entries = new LinkedHashMap<>();
 
@@ -46,12 +62,31 @@ final class AppliedChain {
   /** The floor of the entries of format version 1, whose sequence is unknown and stored as 0. */
   private long version1FloorClock;
 
+  /** Empty if no segment is known. Most readers of a chain do not need them decoded. */
+  private byte[] encodedSegments = {};
+
+  private @Nullable AppliedSegments segments;
+
+  /** Null in a fleet without partitions. */
+  private @Nullable PartitionHeads partitionHeads;
+
+  /** In a partitioned fleet, it has the entries within the replica's subscription. */
+  private final Map<Hash, EntryScope> scopes = new HashMap<>();
+
+  /** The clock ranges of a group's batches overlap, so the previous entry does not bound one. */
+  private record EntryScope(int partitionId, long minClock) {}
+
   static AppliedChain decode(byte[] record) {
     ByteReader reader = new ByteReader(record);
     AppliedChain chain = new AppliedChain();
+    if (record.length > 1 && record[0] == SECTION_MARKER[0] && record[1] == SECTION_MARKER[1]) {
+      reader.readVarint();
+      chain.partitionHeads = new PartitionHeads(reader.readSizedBytes());
+    }
     chain.floorSequence = reader.readVarint();
     chain.floorClock = reader.readVarint();
     chain.version1FloorClock = reader.readVarint();
+    int partitionId = 0;
     for (long clock = 0; reader.hasRemaining(); ) {
       int firstByte = reader.peekByte();
       long sequence = reader.readVarint();
@@ -62,35 +97,118 @@ final class AppliedChain {
           new ChainHead(sequence, Hash.read(reader), clock + reader.readSignedVarint());
       chain.entries.put(entry.hash(), entry);
       clock = entry.maxClock();
+      long clockCount = chain.partitionHeads == null ? 0 : reader.readVarint();
+      if (clockCount != 0) {
+        partitionId ^= reader.readInt("partitionId");
+        chain.scopes.put(entry.hash(), new EntryScope(partitionId, clock - clockCount + 1));
+      }
     }
     while (reader.hasRemaining()) {
-      chain.recordVersion(reader.readInt("schemaVersion"), reader.readVarint());
+      int firstByte = reader.peekByte();
+      int schemaVersion = reader.readInt("schemaVersion");
+      if (schemaVersion == 0 && firstByte != 0) {
+        break;
+      }
+      chain.recordVersion(schemaVersion, reader.readVarint());
     }
+    chain.encodedSegments = reader.readBytes(reader.getRemaining());
     return chain;
   }
 
   byte[] encode() {
     ByteWriter writer = new ByteWriter();
+    if (partitionHeads != null) {
+      writer.writeBytes(SECTION_MARKER);
+      writer.writeSizedBytes(partitionHeads.encode());
+    }
     writer.writeVarint(floorSequence);
     writer.writeVarint(floorClock);
     writer.writeVarint(version1FloorClock);
     long clock = 0;
+    int partitionId = 0;
     for (ChainHead entry : entries.values()) {
       writer.writeVarint(entry.sequence());
       writer.writeFixed(entry.hash().high(), Long.BYTES);
       writer.writeFixed(entry.hash().low(), Long.BYTES);
       writer.writeSignedVarint(entry.maxClock() - clock);
       clock = entry.maxClock();
+      if (partitionHeads != null) {
+        EntryScope scope = scopes.get(entry.hash());
+        writer.writeVarint(scope == null ? 0 : clock - scope.minClock + 1);
+        if (scope != null) {
+          writer.writeVarint(scope.partitionId ^ partitionId);
+          partitionId = scope.partitionId;
+        }
+      }
     }
-    if (!firstClocksByVersion.isEmpty()) {
-      writer.writeBytes(VERSIONS_MARKER);
+    if (!firstClocksByVersion.isEmpty() || hasSegments()) {
+      writer.writeBytes(SECTION_MARKER);
       firstClocksByVersion.forEach(
           (version, firstClock) -> {
             writer.writeVarint(version);
             writer.writeVarint(firstClock);
           });
     }
+    if (hasSegments()) {
+      writer.writeBytes(SECTION_MARKER);
+      getSegments().writeSegments(writer);
+    }
     return writer.toByteArray();
+  }
+
+  boolean isPartitioned() {
+    return partitionHeads != null;
+  }
+
+  PartitionHeads getPartitionHeads() {
+    if (partitionHeads == null) {
+      partitionHeads = new PartitionHeads(new byte[0]);
+    }
+    return partitionHeads;
+  }
+
+  /** Returns whether the site has a batch in {@code subscription}. */
+  boolean retainPartitions(Subscription subscription) {
+    scopes.values().removeIf(scope -> !subscription.contains(scope.partitionId));
+    return getPartitionHeads().retainHeads(subscription);
+  }
+
+  /** Returns the partition of the entry with {@code hash}, or 0. */
+  int getPartitionId(Hash hash) {
+    EntryScope scope = scopes.get(hash);
+    return scope == null ? Partitions.SHARED_ID : scope.partitionId;
+  }
+
+  /** Returns whether {@code link} is a head or an entry. */
+  boolean containsLink(Link link) {
+    return getPartitionHeads().containsHead(link)
+        || entries.values().stream()
+            .anyMatch(
+                entry ->
+                    entry.maxClock() == link.maxClock()
+                        && isSubscribed(entry)
+                        && getPartitionId(entry.hash()) == link.partitionId());
+  }
+
+  boolean containsSegmentOf(Batch batch) {
+    return hasSegments()
+        && getSegments().containsBatch(batch.getSegmentId(), batch.header().sequence());
+  }
+
+  /** A snapshot keeps the entries of other partitions, which show how far the chain is applied. */
+  boolean isSubscribed(ChainHead entry) {
+    return partitionHeads == null || scopes.containsKey(entry.hash());
+  }
+
+  private boolean hasSegments() {
+    return segments != null || encodedSegments.length > 0;
+  }
+
+  private AppliedSegments getSegments() {
+    if (segments == null) {
+      segments = new AppliedSegments(new ByteReader(encodedSegments));
+    }
+    return segments;
   }
 
   void recordVersion(int schemaVersion, long clock) {
@@ -123,15 +241,24 @@ final class AppliedChain {
             .anyMatch(entry -> entry.maxClock() > clock && isOlder.test(entry.maxClock()));
   }
 
+  /** Returns whether the entries have consecutive sequences, as they do without a fork. */
+  boolean isLinear() {
+    List<ChainHead> heads = listEntries();
+    return IntStream.range(1, heads.size())
+        .allMatch(index -> heads.get(index).sequence() == heads.get(index - 1).sequence() + 1);
+  }
+
   int getEntryCount() {
     return entries.size();
   }
 
   /** A floor of format version 1 makes it an upper bound. */
   long getMaxClock() {
-    return entries.values().stream()
-        .mapToLong(ChainHead::maxClock)
-        .reduce(Math.max(floorClock, version1FloorClock), Math::max);
+    return Math.max(getMaxBatchClock(), version1FloorClock);
+  }
+
+  long getMaxBatchClock() {
+    return entries.values().stream().mapToLong(ChainHead::maxClock).reduce(floorClock, Math::max);
   }
 
   boolean containsHash(Hash hash) {
@@ -142,9 +269,13 @@ final class AppliedChain {
    * Returns whether a batch other than {@code excludedHashes} can have a write at {@code clock}.
    */
   boolean mayContainClock(long clock, Set<Hash> excludedHashes) {
-    return clock <= Math.max(floorClock, version1FloorClock)
+    return clock <= getFloorClock()
         || entries.values().stream()
             .anyMatch(entry -> clock <= entry.maxClock() && !excludedHashes.contains(entry.hash()));
+  }
+
+  long getFloorClock() {
+    return Math.max(floorClock, version1FloorClock);
   }
 
   /** Returns whether {@code head} is the latest forgotten batch, and not merely below the floor. */
@@ -158,6 +289,21 @@ final class AppliedChain {
     return containsHash(head.hash())
         || (head.sequence() <= floorSequence && head.getClockLowerBound() <= floorClock)
         || head.getClockLowerBound() <= version1FloorClock;
+  }
+
+  /** Returns whether the predecessor is in the applied part of a remembered segment. */
+  boolean containsPredecessorSegment(BatchHeader header) {
+    return hasSegments()
+        && getSegments()
+            .containsBatch(header.segmentLink().predecessorSegmentId(), header.sequence() - 1);
+  }
+
+  /**
+   * Returns whether only the periods of format version 1, which have no hashes, can cover {@code
+   * head}.
+   */
+  boolean isBelowVersion1Floor(ChainHead head) {
+    return head.getClockLowerBound() <= version1FloorClock;
   }
 
   /** Takes a {@link ChainHead#getForkClock}. */
@@ -177,6 +323,7 @@ final class AppliedChain {
    */
   boolean isContainedIn(AppliedChain other, boolean isFloorTrusted) {
     return entries.values().stream()
+            .filter(this::isSubscribed)
             .allMatch(
                 entry ->
                     isFloorTrusted ? other.coversHead(entry) : other.containsHash(entry.hash()))
@@ -201,10 +348,15 @@ final class AppliedChain {
     // The batches that source applied before a missing one may be missing too.
     boolean isFloorUnknown =
         source.entries.values().stream().limit(1).anyMatch(missingEntries::contains);
+    missingEntries.removeIf(entry -> !source.isSubscribed(entry));
     return clock -> {
       boolean isUnknown = isFloorUnknown && clock <= source.floorClock;
       for (ChainHead entry : missingEntries) {
-        Long predecessorClock = minClocksBySequence.get(entry.sequence() - 1);
+        EntryScope scope = source.scopes.get(entry.hash());
+        Long predecessorClock =
+            scope != null
+                ? Long.valueOf(scope.minClock - 1)
+                : minClocksBySequence.get(entry.sequence() - 1);
         if (clock <= entry.maxClock() && predecessorClock != null && clock > predecessorClock) {
           return Delivery.MISSING;
         }
@@ -214,8 +366,56 @@ final class AppliedChain {
     };
   }
 
+  /** Returns a range that contains the clocks of the batches that only {@code source} has. */
+  Optional<ClockRange> findMissingClocks(AppliedChain source, Predicate<ChainHead> isExcluded) {
+    List<ChainHead> missingEntries =
+        source.entries.values().stream()
+            .filter(source::isSubscribed)
+            .filter(entry -> !coversHead(entry) && !isExcluded.test(entry))
+            .toList();
+    if (missingEntries.isEmpty()) {
+      return Optional.empty();
+    }
+    LongSummaryStatistics clocks =
+        missingEntries.stream().mapToLong(ChainHead::maxClock).summaryStatistics();
+    // The batches that source applied before a missing one may be missing too.
+    boolean isFloorMissing =
+        source.floorClock > 0 && missingEntries.get(0).equals(source.listEntries().get(0));
+    long firstClock =
+        isFloorMissing ? Math.min(source.floorClock, clocks.getMin()) : clocks.getMin();
+    long afterClock =
+        entries.values().stream()
+            .mapToLong(ChainHead::maxClock)
+            .filter(clock -> clock < firstClock)
+            .max()
+            .orElse(0);
+    return Optional.of(new ClockRange(afterClock, clocks.getMax()));
+  }
+
   void removeEntry(Hash hash) {
     entries.remove(hash);
+  }
+
+  void addBatch(Batch batch) {
+    PartitionGroup group = batch.header().group();
+    if (group != null) {
+      getPartitionHeads().addBatch(group, batch.header().maxClock());
+      scopes.put(
+          batch.hash(),
+          new EntryScope(
+              group.partitionId(), Math.min(batch.header().minClock(), batch.header().maxClock())));
+    }
+    if (batch.getSegmentId() != SegmentLink.UNKNOWN_ID) {
+      getSegments().addBatch(batch.getSegmentId(), batch.toChainHead());
+    }
+    addEntry(batch.toChainHead());
+  }
+
+  /** Moves the segments, and all entries but the latest, into the floor. */
+  void retainLatestEntry() {
+    retainEntries(1);
+    encodedSegments = new byte[0];
+    segments = null;
   }
 
   void addEntry(ChainHead entry) {
@@ -224,10 +424,11 @@ final class AppliedChain {
   }
 
   /** Moves all but the latest {@code entryCount} entries into the floor. */
-  void retainEntries(int entryCount) {
+  private void retainEntries(int entryCount) {
     while (entries.size() > entryCount) {
       ChainHead oldest = entries.values().iterator().next();
       entries.remove(oldest.hash());
+      scopes.remove(oldest.hash());
       if (oldest.sequence() == 0) {
         raiseVersion1Floor(oldest.maxClock());
       } else {
@@ -242,6 +443,13 @@ final class AppliedChain {
   }
 
   void addChain(AppliedChain other) {
+    if (other.partitionHeads != null) {
+      other.partitionHeads.listHeads().forEach(getPartitionHeads()::addHead);
+      scopes.putAll(other.scopes);
+    }
+    if (hasSegments() || other.hasSegments()) {
+      getSegments().addSegments(other.getSegments());
+    }
     floorSequence = Math.max(floorSequence, other.floorSequence);
     floorClock = Math.max(floorClock, other.floorClock);
     raiseVersion1Floor(other.version1FloorClock);

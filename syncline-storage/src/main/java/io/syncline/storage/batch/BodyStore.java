@@ -9,10 +9,10 @@ import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.Parity;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.sqlite.Metadata;
-import io.syncline.storage.sqlite.Statement;
-import io.syncline.storage.sqlite.StorageException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.sql.SQLException;
@@ -58,7 +58,7 @@ public final class BodyStore {
   /** Adds parity to the batches of format version 1. One that differs from its hash gets none. */
   static void upgradeBatches(Database database, String tableName) {
     BodyStore bodies = new BodyStore(database);
-    HeldBatches.forEachRowid(
+    QuarantinedBatchStore.forEachRowid(
         database,
         tableName,
         rowid ->

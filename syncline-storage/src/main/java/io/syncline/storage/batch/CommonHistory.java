@@ -3,8 +3,8 @@ package io.syncline.storage.batch;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.storage.row.Horizon;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +27,8 @@ public final class CommonHistory {
    */
   public CommonHistory(Database site, Database other, boolean hasOldEdits) {
     this.hasOldEdits = hasOldEdits;
-    siteHorizonClock = Horizon.readHorizon(site).clock();
-    otherHorizonClock = Horizon.readHorizon(other).clock();
+    siteHorizonClock = GarbageCollectionHorizon.readHorizon(site).clock();
+    otherHorizonClock = GarbageCollectionHorizon.readHorizon(other).clock();
     siteDeliveries = new AppliedBatches(site).compareWith(other);
     otherClocks = new AppliedBatches(other).getMaxClocks();
   }

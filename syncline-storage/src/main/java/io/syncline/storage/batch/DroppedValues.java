@@ -1,18 +1,21 @@
 package io.syncline.storage.batch;
 
+import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.RowPurger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,15 +24,28 @@ import java.util.stream.Stream;
  * edits that a migration missed.
  */
 public final class DroppedValues {
-  /** A subquery with the rows of both tables and their {@code reason}. */
+  /**
+   * The FROM and WHERE clauses for the unacknowledged rows of both tables and their {@code reason}.
+   */
   static final String LISTING_SQL =
       " (SELECT *, 'dropped' AS reason FROM _syncline_dropped"
-          + " UNION ALL SELECT *, 'missed_migration' FROM _syncline_missed) ";
+          + " UNION ALL SELECT *, 'missed_migration' FROM _syncline_missed) AS entry WHERE"
+          + Acknowledgements.IS_OPEN_SQL;
+
+  /** A SQL expression for {@link #getValueCount}. */
+  public static final String VALUE_COUNT_SQL =
+      "coalesce((SELECT value FROM _syncline_meta WHERE name = 'dropped_value_count'), 0) - "
+          + Acknowledgements.formatCount("_syncline_dropped")
+          + " - "
+          + Acknowledgements.formatCount("_syncline_missed");
 
   public static final String DROPPED_TABLE = "_syncline_dropped";
   private static final String MISSED_TABLE = "_syncline_missed";
   private static final List<String> TABLES = List.of(DROPPED_TABLE, MISSED_TABLE);
   private static final String COUNTER_NAME = "dropped_value_count";
+  private static final int SITE_ID_INDEX = 4;
+  private static final int VERSION_INDEX = 6;
+  private static final int MAX_NOTICE_BYTES = 1 << 20;
 
   private final Database database;
   private final Metadata metadata;
@@ -72,7 +88,7 @@ public final class DroppedValues {
   }
 
   public long getValueCount() {
-    return metadata.getLong(COUNTER_NAME);
+    return database.queryLong("SELECT " + VALUE_COUNT_SQL);
   }
 
   /** Stores the values, given per table in key order, inside the caller's transaction. */
@@ -98,13 +114,29 @@ public final class DroppedValues {
   private static List<Object[]> formatRows(Table table, List<RowState> rows, long nowMillis) {
     List<Object[]> formattedRows = new ArrayList<>();
     for (RowState row : rows) {
-      for (Cell cell : row.cells()) {
-        int droppedVersion =
-            Math.min(table.getDroppedVersion(), table.getLineage().getEndVersion(cell.columnId()));
-        formattedRows.add(formatRow(table, row, cell, droppedVersion, nowMillis));
+      for (Cell cell : selectSetCells(table, row)) {
+        formattedRows.add(formatRow(table, row, cell, getDroppedVersion(table, cell), nowMillis));
       }
     }
     return formattedRows;
+  }
+
+  /** Omits the NULLs of an INSERT, which has a cell for every column. */
+  private static List<Cell> selectSetCells(Table table, RowState row) {
+    RowState selected =
+        row.withCells(
+            row.cells().stream()
+                .filter(
+                    cell ->
+                        !Value.NULL.equals(cell.value())
+                            || !cell.timestamp().equals(row.insertTime()))
+                .toList());
+    return (table.isDropped() && !row.cells().isEmpty() ? addInsertCell(selected) : selected)
+        .cells();
+  }
+
+  static int getDroppedVersion(Table table, Cell cell) {
+    return Math.min(table.getDroppedVersion(), table.getLineage().getEndVersion(cell.columnId()));
   }
 
   /** Stores the edits in {@code row} as missed by migration {@code version}. */
@@ -117,6 +149,38 @@ public final class DroppedValues {
     for (Cell cell : cells) {
       metadata.addToCounter(
           COUNTER_NAME, insertRow(MISSED_TABLE, formatRow(table, row, cell, version, nowMillis)));
+    }
+  }
+
+  /** Passes all missed writes to {@code consumer}, in notices of bounded size. */
+  void forEachNotice(Consumer<MissedWriteNotice> consumer) {
+    List<List<Value>> rows = new ArrayList<>();
+    long[] byteCount = {0};
+    database.forEachRow(
+        "SELECT * FROM " + MISSED_TABLE,
+        row -> {
+          List<Value> values =
+              IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toList();
+          rows.add(values);
+          byteCount[0] +=
+              values.stream().mapToLong(value -> value.getByteCount() + Long.BYTES).sum();
+          if (byteCount[0] >= MAX_NOTICE_BYTES) {
+            consumer.accept(new MissedWriteNotice(List.copyOf(rows)));
+            rows.clear();
+            byteCount[0] = 0;
+          }
+        });
+    if (!rows.isEmpty()) {
+      consumer.accept(new MissedWriteNotice(rows));
+    }
+  }
+
+  void storeNotice(MissedWriteNotice notice, IntPredicate isListedAuthor) {
+    for (List<Value> row : notice.rows()) {
+      if (row.get(SITE_ID_INDEX) instanceof Value.IntegerValue siteId
+          && isListedAuthor.test((int) siteId.value())) {
+        addToValueCount(insertRow(MISSED_TABLE, row.toArray()));
+      }
     }
   }
 
@@ -135,6 +199,24 @@ public final class DroppedValues {
               rowCount -> addToValueCount(-rowCount));
     }
     return purgedCount;
+  }
+
+  /** Deletes the values that {@code schemaVersion} or an earlier one has dropped or missed. */
+  public void deleteValuesThrough(int schemaVersion) {
+    for (String tableName : TABLES) {
+      addToValueCount(
+          -database.execute(
+              "DELETE FROM " + tableName + " WHERE dropped_version <= ?", schemaVersion));
+    }
+  }
+
+  /** Returns whether {@link #deleteValuesThrough} deletes a value of {@code notice}. */
+  public static boolean hasValueThrough(MissedWriteNotice notice, int schemaVersion) {
+    return notice.rows().stream()
+        .anyMatch(
+            row ->
+                row.get(VERSION_INDEX) instanceof Value.IntegerValue version
+                    && version.value() <= schemaVersion);
   }
 
   /** Adds the values that another replica's file keeps. */

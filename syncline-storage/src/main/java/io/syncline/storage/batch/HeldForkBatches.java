@@ -1,8 +1,10 @@
 package io.syncline.storage.batch;
 
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,7 +24,7 @@ public final class HeldForkBatches {
 
   private boolean isLoaded;
 
-  private record IndexedBatch(Hash hash, long minClock) {}
+  private record IndexedBatch(Hash hash, long minClock, boolean hasLaterSibling) {}
 
   public HeldForkBatches(Database database) {
     this.database = database;
@@ -39,6 +41,13 @@ public final class HeldForkBatches {
     NavigableMap<Long, IndexedBatch> siteBatches = batches.get(siteId);
     Map.Entry<Long, IndexedBatch> entry =
         siteBatches == null ? null : siteBatches.ceilingEntry(clock);
+    // The clock ranges of a group's batches overlap.
+    while (siteBatches != null
+        && entry != null
+        && entry.getValue().minClock > clock
+        && entry.getValue().hasLaterSibling) {
+      entry = siteBatches.higherEntry(entry.getKey());
+    }
     return entry != null && entry.getValue().minClock <= clock ? entry.getValue().hash : null;
   }
 
@@ -52,12 +61,17 @@ public final class HeldForkBatches {
       return;
     }
     database.forEachRow(
-        "SELECT site_id, min_clock, max_clock, hash FROM _syncline_held WHERE edit_count > 0 AND site_id NOT IN (0, ?)",
+        "SELECT site_id, min_clock, max_clock, hash, header FROM _syncline_held WHERE edit_count > 0 AND site_id NOT IN (0, ?)",
         row -> {
           if (row.getLong(1) <= getAppliedClock(row.getInt(0))) {
             batches
                 .computeIfAbsent(row.getInt(0), siteId -> new TreeMap<>())
-                .put(row.getLong(2), new IndexedBatch(row.getHash(3), row.getLong(1)));
+                .put(
+                    row.getLong(2),
+                    new IndexedBatch(
+                        row.getHash(3),
+                        row.getLong(1),
+                        !BatchHeader.read(new ByteReader(row.getBytes(4))).isLastOfGroup()));
           }
         },
         Migration.RESIDUAL_SITE_ID);

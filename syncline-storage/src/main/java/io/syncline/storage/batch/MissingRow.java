@@ -3,28 +3,42 @@ package io.syncline.storage.batch;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.SeenInsert;
+import io.syncline.core.row.Timestamp;
+import java.util.Optional;
 
 /**
- * A row that a held batch updates and that the table lacks. The layout is the components in order:
- * two varints, and the key with its length.
- *
- * @param deleteClock the clock of the row's tombstone, or 0
+ * A row that a held batch updates and that the table lacks. Layout, in varints: {@code tableId},
+ * the clock of {@code seenInsert}, the key with its length, and the site id and kind of {@code
+ * seenInsert}. Format version 3 ends after the key.
  */
-public record MissingRow(int tableId, long deleteClock, RowKey key) {
-  /** The {@code deleteClock} of a row that the running merge deletes. No tombstone has it. */
-  public static final long PENDING_DELETE_CLOCK = 1;
-
+@SuppressWarnings("EnumOrdinal") // SeenInsert.Kind documents that its ordinals are stored.
+public record MissingRow(int tableId, RowKey key, SeenInsert seenInsert) {
   byte[] encodeRow() {
     ByteWriter writer = new ByteWriter();
     writer.writeVarint(tableId);
-    writer.writeVarint(deleteClock);
+    writer.writeVarint(seenInsert.time().clock());
     writer.writeSizedBytes(key.getBytes());
+    writer.writeVarint(seenInsert.time().siteId());
+    writer.writeVarint(seenInsert.kind().ordinal());
     return writer.toByteArray();
   }
 
-  static MissingRow decodeRow(byte[] record) {
+  /** Returns empty for a record of format version 3. */
+  static Optional<MissingRow> decodeRow(byte[] record) {
     ByteReader reader = new ByteReader(record);
-    return new MissingRow(
-        reader.readInt("tableId"), reader.readVarint(), RowKey.fromBytes(reader.readSizedBytes()));
+    int tableId = reader.readInt("tableId");
+    long clock = reader.readVarint();
+    RowKey key = RowKey.fromBytes(reader.readSizedBytes());
+    if (!reader.hasRemaining()) {
+      return Optional.empty();
+    }
+    Timestamp time = new Timestamp(clock, reader.readInt("siteId"));
+    SeenInsert.Kind[] kinds = SeenInsert.Kind.values();
+    return Optional.of(
+        new MissingRow(
+            tableId,
+            key,
+            new SeenInsert(kinds[reader.readBoundedInt("kind", kinds.length - 1)], time)));
   }
 }

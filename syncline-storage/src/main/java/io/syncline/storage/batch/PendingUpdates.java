@@ -3,15 +3,17 @@ package io.syncline.storage.batch;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +22,13 @@ import org.jspecify.annotations.Nullable;
  * values are in the row's clock. While the site holds the batch with that INSERT, which {@code
  * insert_hash} names, the quarantine lists them with the reason {@value #REASON}. It always lists
  * the site's own updates of a row that has vanished without a DELETE.
+ *
+ * <p>If a merge has stopped awaiting the INSERT, the reason is {@value #LOST_REASON}. Those updates
+ * do not count as held edits.
  */
 public final class PendingUpdates {
   static final String REASON = "missing_row";
+  static final String LOST_REASON = "lost_row";
 
   private static final String TABLE = "_syncline_pending_update";
 
@@ -39,13 +45,19 @@ public final class PendingUpdates {
   /** The FROM and WHERE clauses of the listed updates. */
   public static final String LISTED_SQL = " FROM " + TABLE + " WHERE " + IS_LISTED_SQL + " ";
 
+  private static final String IS_LOST_SQL = "insert_hash = x'00'";
+
+  /** Like {@link #LISTED_SQL}, for {@link #LOST_REASON}. */
+  static final String LOST_SQL =
+      " FROM " + TABLE + " WHERE " + IS_LOST_SQL + " AND NOT " + IS_LISTED_SQL + " ";
+
   private final InternalRowWriter writer;
   private final boolean hasHeldBatches;
 
   /** Only reads from {@code database}. */
   public PendingUpdates(Database database, InternalRowWriter writer) {
     this.writer = writer;
-    hasHeldBatches = !new HeldBatches(database).isEmpty();
+    hasHeldBatches = !new QuarantinedBatchStore(database).isEmpty();
   }
 
   public static void createTables(Database database) {
@@ -61,7 +73,7 @@ public final class PendingUpdates {
     if (database.queryLong("SELECT count(*) FROM pragma_table_info(?)", TABLE)
         == KEY_COLUMN_COUNT) {
       addInsertColumn(database);
-      linkInserts(database, new HeldBatches(database)::forEachBatch);
+      linkInserts(database, new QuarantinedBatchStore(database)::forEachBatch);
     }
   }
 
@@ -130,6 +142,25 @@ public final class PendingUpdates {
         time -> writer.putRow(TABLE, table.getId(), key, time.clock(), time.siteId(), new byte[0]));
   }
 
+  /**
+   * Lists the merged updates of a row whose INSERT is lost or revoked, if the row is still absent.
+   */
+  public static void recordLostRow(Database database, Table table, RowKey key) {
+    RowState clock = new RowClocks(database).findClock(table, key);
+    for (Timestamp time : clock == null ? List.<Timestamp>of() : listUpdateTimes(clock)) {
+      database.execute(
+          "INSERT INTO "
+              + TABLE
+              + " VALUES (?, ?, ?, ?, x'00') ON CONFLICT DO UPDATE SET "
+              + IS_LOST_SQL
+              + " WHERE insert_hash = x''",
+          table.getId(),
+          key.getBytes(),
+          time.clock(),
+          time.siteId());
+    }
+  }
+
   /** Such a row never had an INSERT, so it is absent because of a DELETE. */
   private static boolean isAdoptedRow(Table table, RowState clock) {
     return !clock.isVisible()
@@ -141,12 +172,21 @@ public final class PendingUpdates {
                             <= table.getCreatedVersion());
   }
 
-  /** Returns a page of the listed updates, by table and key. */
+  /** Passes a page of the listed updates with their reasons, by table and key. */
   static void forEachUpdate(
-      Database database, Catalog catalog, long offset, int limit, Consumer<Edit> consumer) {
+      Database database,
+      Catalog catalog,
+      long offset,
+      int limit,
+      BiConsumer<String, Edit> consumer) {
     RowClocks clocks = new RowClocks(database);
     database.forEachRow(
-        "SELECT table_id, row_key, clock, site_id" + LISTED_SQL + "LIMIT ? OFFSET ?",
+        "SELECT table_id, row_key, clock, site_id, "
+            + IS_LISTED_SQL
+            + LISTED_SQL
+            + "OR "
+            + IS_LOST_SQL
+            + " LIMIT ? OFFSET ?",
         row -> {
           Timestamp time = new Timestamp(row.getLong(2), row.getInt(3));
           RowState clock =
@@ -154,7 +194,7 @@ public final class PendingUpdates {
           if (clock != null && !clock.isVisible()) {
             Edit.unfoldRow(catalog, row.getInt(0), clock).stream()
                 .filter(edit -> edit.timestamp().equals(time))
-                .forEach(consumer);
+                .forEach(edit -> consumer.accept(row.getLong(4) != 0 ? REASON : LOST_REASON, edit));
           }
         },
         limit,
@@ -180,7 +220,10 @@ public final class PendingUpdates {
       return List.of();
     }
     return clock.cells().stream()
-        .filter(cell -> cell.replacedTime().isAfter(clock.deleteTime()))
+        .filter(
+            cell ->
+                cell.replacedTime().isAfter(clock.deleteTime())
+                    || ReplacedTime.hasHorizon(cell.replacedTime()))
         .map(Cell::timestamp)
         .distinct()
         .toList();

@@ -1,6 +1,8 @@
 package io.syncline.storage.batch;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.SchemaHistory;
@@ -10,18 +12,22 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
- * {@code predecessor}, {@code history} (awaiting collected row clocks), {@code apply_error}, {@code
- * revoked_depot}, {@code ready} (awaiting replay), {@code missing_row}, {@code dropped} and {@code
- * missed_migration}.
+ * {@code predecessor}, {@code missing_sibling}, {@code history} (awaiting collected row clocks),
+ * {@code apply_error}, {@code revoked_depot}, {@code ready} (awaiting replay), {@code missing_row},
+ * {@code lost_row}, {@code dropped} and {@code missed_migration}.
  */
 public final class Quarantine {
 
@@ -57,9 +63,57 @@ public final class Quarantine {
   public record MissingPredecessor(int siteId, Hash hash) {}
 
   public List<MissingPredecessor> listMissingPredecessors() {
+    QuarantinedBatchStore held = new QuarantinedBatchStore(database);
+    // A wait for a sibling names its link even while that batch is held.
+    return listAwaitedHashes().stream()
+        .filter(
+            missing ->
+                AppliedLinks.decodeLink(missing.hash)
+                    .map(held::listBatchesEndingAt)
+                    .orElse(List.of())
+                    .isEmpty())
+        .toList();
+  }
+
+  /**
+   * Returns {@code hash}, and the hashes under which subscribed sites await the same lost batches
+   * of {@code authorId}. Skip them all.
+   */
+  public Set<Hash> listHashesToSkip(int authorId, Hash hash) {
+    Set<Hash> hashes = new TreeSet<>(Set.of(hash));
+    List<BatchHeader> headers =
+        new QuarantinedBatchStore(database)
+            .listBatches().stream()
+                .map(Batch::header)
+                .filter(header -> header.siteId() == authorId && header.group() != null)
+                .toList();
+    for (BatchHeader successor : headers) {
+      ChainHead lost = successor.getPredecessorHead();
+      long lastClock = lost.getForkClock() == 0 ? lost.maxClock() : successor.maxClock() - 1;
+      long afterClock =
+          headers.stream()
+              .mapToLong(BatchHeader::maxClock)
+              .filter(clock -> clock <= lastClock)
+              .reduce(new AppliedBatches(database).getMaxClock(authorId), Math::max);
+      Set<Hash> gapHashes = new TreeSet<>(Set.of(lost.hash()));
+      if (afterClock < lastClock) {
+        headers.stream()
+            .map(header -> Objects.requireNonNull(header.group()))
+            .flatMap(group -> Stream.concat(group.heads().stream(), group.laterSiblings().stream()))
+            .filter(link -> link.maxClock() > afterClock && link.maxClock() <= lastClock)
+            .forEach(link -> gapHashes.add(AppliedLinks.encodeLink(authorId, link)));
+      }
+      if (gapHashes.contains(hash)) {
+        hashes.addAll(gapHashes);
+      }
+    }
+    return hashes;
+  }
+
+  private List<MissingPredecessor> listAwaitedHashes() {
     return database.queryList(
         "SELECT site_id, max(predecessor), awaited_row NOT NULL"
-            + HeldBatches.MISSING_PREDECESSORS_SQL
+            + QuarantinedBatchStore.MISSING_PREDECESSORS_SQL
             + " GROUP BY iif(awaited_row IS NULL, site_id, NULL),"
             + " iif(awaited_row IS NULL, predecessor, substr(predecessor, 1, 8)) ORDER BY 1, 2",
         // Awaited rows are listed once per writer, by its latest awaited write.
@@ -71,7 +125,12 @@ public final class Quarantine {
 
   public List<Group> listGroups() {
     return database.queryList(
-        HeldBatches.GROUPS_SQL
+        QuarantinedBatchStore.GROUPS_SQL
+            + " UNION ALL SELECT '"
+            + PendingUpdates.LOST_REASON
+            + "', ?1, site_id, count(*), NULL"
+            + PendingUpdates.LOST_SQL
+            + "GROUP BY site_id"
             + " UNION ALL SELECT reason, dropped_version, site_id, count(*), NULL FROM"
             + DroppedValues.LISTING_SQL
             + "GROUP BY 1, 2, 3",
@@ -100,7 +159,7 @@ public final class Quarantine {
     long[] skipCount = {offset};
     database.forEachRow(
         "SELECT header, hash, max_clock, site_id, "
-            + HeldBatches.LISTED_REASON_SQL
+            + QuarantinedBatchStore.LISTED_REASON_SQL
             + " FROM _syncline_held UNION ALL SELECT header, hash, sequence, site_id, '"
             + UnverifiedBatches.REASON
             + "' FROM _syncline_unverified ORDER BY 3, 2",
@@ -128,7 +187,7 @@ public final class Quarantine {
         schema.getCatalog(),
         Math.max(0, skipCount[0]),
         remainingCount[0],
-        edit -> consumer.accept(new Entry(PendingUpdates.REASON, schema.getVersion(), edit)));
+        (reason, edit) -> consumer.accept(new Entry(reason, schema.getVersion(), edit)));
   }
 
   /** Returns a page of the dropped and then the missed values, by table and key. */

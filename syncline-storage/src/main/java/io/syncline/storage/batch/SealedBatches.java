@@ -1,9 +1,13 @@
 package io.syncline.storage.batch;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
+import io.syncline.core.batch.PartitionGroup;
+import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.codec.Hash;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.core.schema.Catalog;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The site's own batches, kept until enough depots hold them. A batch's receipt is the stream
@@ -23,6 +28,9 @@ public final class SealedBatches {
   private static final int NO_RECEIPT = -1;
   private static final long MAX_UNSTAGED_BYTES = 32 << 20;
   private static final String REPLICATED_SEQUENCE = "replicated_sequence";
+  private static final String DELETED_HEAD = "deleted_head_";
+  private static final String PARTITION_HEADS = "head_partitions";
+  private static final String HEAD_PARTITION_ID = "head_partition_id";
 
   private final Database database;
   private final BodyStore bodies;
@@ -36,6 +44,7 @@ public final class SealedBatches {
 
   public static void createTables(Database database) {
     BodyStore.createTables(database);
+    FoldedClockStore.createTable(database);
     database.executeScript(
         """
         CREATE TABLE _syncline_sealed(sequence INTEGER PRIMARY KEY, hash BLOB NOT NULL,
@@ -63,6 +72,81 @@ public final class SealedBatches {
             == 0;
   }
 
+  /** Returns the link of a batch that starts a segment after the chain head. */
+  public SegmentLink getHeadLink() {
+    ChainHead head = getChainHead();
+    Optional<SegmentLink> retained =
+        database.queryFirst(
+            "SELECT header, hash, receipt_stream, max(0, receipt_offset) FROM _syncline_sealed WHERE sequence = ? AND hash = ?",
+            row ->
+                new SegmentLink(
+                    bodies.mapBatch(row).getSegmentId(), true, row.getLong(2), row.getLong(3)),
+            head.sequence(),
+            head.hash());
+    return retained.orElseGet(
+        () ->
+            metadata.findHash(DELETED_HEAD + "hash").equals(Optional.of(head.hash()))
+                ? new SegmentLink(
+                    (int) metadata.getLong(DELETED_HEAD + "segment"),
+                    true,
+                    metadata.getLong(DELETED_HEAD + "stream"),
+                    metadata.getLong(DELETED_HEAD + "offset"))
+                : SegmentLink.DETACHED);
+  }
+
+  /**
+   * Returns the linker of the batches that follow the chain head. They also follow what this file
+   * has applied from other copies of its site, {@code ownSiteId}.
+   */
+  public GroupLinker createLinker(int ownSiteId) {
+    PartitionHeads heads = readPartitionHeads();
+    new AppliedBatches(database)
+        .readChain(ownSiteId)
+        .getPartitionHeads()
+        .listHeads()
+        .forEach(heads::addHead);
+    return new GroupLinker(heads, (int) metadata.getLong(HEAD_PARTITION_ID));
+  }
+
+  /** Unlike those of the applied chain, these heads outlast a change of the subscription. */
+  private PartitionHeads readPartitionHeads() {
+    return new PartitionHeads(
+        database
+            .queryFirst(
+                "SELECT value FROM _syncline_meta WHERE name = ?",
+                row -> row.getBytes(0),
+                PARTITION_HEADS)
+            .orElse(new byte[0]));
+  }
+
+  /**
+   * Appends an envelope or notice that follows the chain head, and records it as applied. Returns
+   * it with its final header.
+   */
+  Batch appendCarrier(Batch carrier, Catalog catalog, int partitionId, long nowMillis) {
+    Batch linked =
+        catalog.isPartitioned()
+            ? createLinker(carrier.header().siteId()).linkBatch(carrier, partitionId, getHeadLink())
+            : carrier;
+    appendBatch(linked, nowMillis);
+    new AppliedBatches(database).recordApplied(List.of(linked));
+    return linked;
+  }
+
+  /** Keeps the result of {@link #getHeadLink} beyond the deletion of the head's batch. */
+  private void storeHeadLink() {
+    SegmentLink link = getHeadLink();
+    metadata.setValue(DELETED_HEAD + "hash", getChainHead().hash());
+    metadata.setValue(DELETED_HEAD + "segment", link.predecessorSegmentId());
+    metadata.setValue(DELETED_HEAD + "stream", link.receiptStreamId());
+    metadata.setValue(DELETED_HEAD + "offset", link.receiptOffset());
+  }
+
+  /** Returns the partition of the batch at {@link #getChainHead}. */
+  public int getHeadPartitionId() {
+    return (int) metadata.getLong(HEAD_PARTITION_ID);
+  }
+
   public boolean containsBatch(Batch batch) {
     return database.queryLong(
             "SELECT 1 FROM _syncline_sealed WHERE sequence = ? AND hash = ?",
@@ -78,8 +162,24 @@ public final class SealedBatches {
         NO_RECEIPT);
   }
 
+  /** Of the first group without a receipt, returns the batch with the oldest edit. */
   public Optional<Batch> findFirstUnacknowledgedBatch() {
-    return listRange(0, NO_RECEIPT - 1, NO_RECEIPT, 0, 1).stream().findFirst();
+    return listRange(0, NO_RECEIPT - 1, NO_RECEIPT, 0, 1).stream()
+        .flatMap(
+            first -> Stream.concat(Stream.of(first), listLaterSiblings(first.header()).stream()))
+        .min(Comparator.comparingLong(batch -> batch.header().minClock()));
+  }
+
+  /** Returns the retained batches of the group of {@code header} that follow it. */
+  public List<Batch> listLaterSiblings(BatchHeader header) {
+    PartitionGroup group = header.group();
+    return group == null || group.laterSiblings().isEmpty()
+        ? List.of()
+        : database.queryList(
+            SELECT + "WHERE sequence > ?1 AND sequence <= ?1 + ?2 ORDER BY sequence",
+            bodies::mapBatch,
+            header.sequence(),
+            group.laterSiblings().size());
   }
 
   /** Returns retained batches in sequence order. */
@@ -181,6 +281,7 @@ public final class SealedBatches {
       long offset = replicatedVector.getOrDefault(streamId, 0L);
       while (database.queryLong(sequencesSql, streamId, offset, sealedBeforeMillis, forkSequence)
           != 0) {
+        database.runInTransaction(this::storeHeadLink);
         deleteBatches(
             " FROM _syncline_sealed WHERE sequence IN (" + sequencesSql + ")",
             streamId,
@@ -194,17 +295,11 @@ public final class SealedBatches {
   /** Returns the least sequence that two remembered batches of this site have. */
   private long findForkSequence() {
     Set<Long> sequences = new HashSet<>();
-    List<Integer> ownSiteIds =
-        listBatches(0, 1).stream().map(batch -> batch.header().siteId()).toList();
-    List<ChainHead> entries = new ArrayList<>();
-    new AppliedBatches(database)
-        .forEachChain(
-            (siteId, chain) -> {
-              if (ownSiteIds.contains(siteId)) {
-                entries.addAll(chain.listEntries());
-              }
-            });
-    return entries.stream()
+    return listBatches(0, 1).stream()
+        .flatMap(
+            batch ->
+                new AppliedBatches(database)
+                    .readChain(batch.header().siteId()).listEntries().stream())
         .mapToLong(ChainHead::sequence)
         .filter(sequence -> sequence > 0 && !sequences.add(sequence))
         .min()
@@ -216,7 +311,10 @@ public final class SealedBatches {
 
     deleteBatches(" FROM _syncline_sealed");
     bodies.deleteUnusedBodies(database::runInTransaction);
+    new FoldedClockStore(database).clear();
     setChainHead(ChainHead.EMPTY);
+    database.execute(
+        "DELETE FROM _syncline_meta WHERE name IN (?, ?)", PARTITION_HEADS, HEAD_PARTITION_ID);
     metadata.setValue(REPLICATED_SEQUENCE, 0);
   }
 
@@ -266,7 +364,15 @@ public final class SealedBatches {
         batch.body().getSize(),
         batch.header().editCount(),
         nowMillis);
+    new FoldedClockStore(database).addSealedBatch(batch);
     setChainHead(batch.toChainHead());
+    PartitionGroup group = batch.header().group();
+    if (group != null) {
+      PartitionHeads heads = readPartitionHeads();
+      heads.addBatch(group, batch.header().maxClock());
+      metadata.setValue(PARTITION_HEADS, heads.encode());
+      metadata.setValue(HEAD_PARTITION_ID, group.partitionId());
+    }
   }
 
   /** Replaces the batches after {@code head}, which stay readable while {@code appender} runs. */
@@ -303,7 +409,7 @@ public final class SealedBatches {
   }
 
   /** Lists distinct streams with one index seek each. */
-  private List<Long> listReceiptStreams() {
+  public List<Long> listReceiptStreams() {
     return database.queryList(
         """
         WITH RECURSIVE stream(id) AS (

@@ -1,6 +1,6 @@
 package io.syncline.storage.batch;
 
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 
 /**
@@ -32,6 +32,6 @@ public final class SkippedEntries {
   }
 
   private static boolean hasMissingPredecessor(Database database) {
-    return database.queryLong("SELECT 1" + HeldBatches.MISSING_PREDECESSORS_SQL) != 0;
+    return database.queryLong("SELECT 1" + QuarantinedBatchStore.MISSING_PREDECESSORS_SQL) != 0;
   }
 }

@@ -1,7 +1,8 @@
 package io.syncline.storage.batch;
 
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
+import java.nio.file.Path;
 import java.util.function.Supplier;
 
 /**
@@ -13,7 +14,7 @@ public final class StagingLock {
 
   /** Runs {@code work} under the shared lock of the directory of {@code replica}. */
   public static <T> T callShared(Database replica, Supplier<T> work) {
-    try (Database lock = openLockFile(replica)) {
+    try (Database lock = Database.createWithRollbackJournal(getLockFile(replica))) {
       lock.executeScript("BEGIN; SELECT count(*) FROM sqlite_schema");
       return work.get();
     }
@@ -21,7 +22,12 @@ public final class StagingLock {
 
   /** Skips {@code work} if the lock is held. */
   static void runExclusiveIfFree(Database replica, Runnable work) {
-    try (Database lock = openLockFile(replica)) {
+    runExclusiveIfFree(getLockFile(replica), work);
+  }
+
+  /** Runs {@code work} under the lock of {@code lockFile}, or skips it if that is held. */
+  public static void runExclusiveIfFree(Path lockFile, Runnable work) {
+    try (Database lock = Database.createWithRollbackJournal(lockFile)) {
       lock.executeScript("PRAGMA busy_timeout = 0; PRAGMA journal_mode = MEMORY; BEGIN EXCLUSIVE");
       work.run();
     } catch (StorageException e) {
@@ -31,7 +37,7 @@ public final class StagingLock {
     }
   }
 
-  private static Database openLockFile(Database replica) {
-    return Database.createWithRollbackJournal(replica.getFile().resolveSibling("staging.lock"));
+  private static Path getLockFile(Database replica) {
+    return replica.getFile().resolveSibling("staging.lock");
   }
 }

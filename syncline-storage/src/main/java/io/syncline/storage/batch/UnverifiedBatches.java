@@ -5,12 +5,13 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.batch.Envelope;
+import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -76,9 +77,7 @@ public final class UnverifiedBatches {
           long editCount = 0;
           for (Batch batch : listBatches()) {
             if (isReleasedAuthor.test(batch.header().siteId())) {
-              recordApplied(
-                  List.of(sealEnvelope(new Envelope(true, batch), sender)),
-                  sender.schema().getCatalog());
+              releaseBatch(batch, sender);
               editCount += batch.header().editCount();
             }
           }
@@ -86,10 +85,16 @@ public final class UnverifiedBatches {
         });
   }
 
+  /** At headquarters: makes every site apply {@code batch}. Needs a transaction. */
+  public void releaseBatch(Batch batch, Sender sender) {
+    recordApplied(
+        List.of(sealEnvelope(new Envelope(true, batch), sender)), sender.schema().getCatalog());
+  }
+
   /** Opens the envelopes among {@code batches}, and stops listing the batches themselves. */
   public void recordApplied(List<Batch> batches, Catalog catalog) {
     batches.stream()
-        .filter(Batch::isEnvelope)
+        .filter(batch -> batch.isEnvelope() && !MissedWriteNotice.isNotice(batch))
         .map(Envelope::decode)
         .forEach(envelope -> openEnvelope(envelope, catalog, batches));
     if (database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_unverified)") != 0) {
@@ -131,13 +136,7 @@ public final class UnverifiedBatches {
     return applied.isApplied(batch)
         || applied.isSkipped(header.siteId(), batch.hash())
         || (isCovered
-            && !new MissingWrites(database, catalog).hasMissingWrite(batch, mergingBatches));
-  }
-
-  /** Makes {@code batch} neither applied nor held, so that it merges if it arrives again. */
-  public void forgetReception(Batch batch) {
-    new AppliedBatches(database).forgetBatch(batch);
-    new HeldBatches(database).discardBatch(batch);
+            && !new MissingWriteDetector(database, catalog).hasMissingWrite(batch, mergingBatches));
   }
 
   public static boolean isReconstructed(Batch batch) {
@@ -147,7 +146,7 @@ public final class UnverifiedBatches {
   private void openEnvelope(Envelope envelope, Catalog catalog, List<Batch> mergingBatches) {
     Batch batch = envelope.batch();
     if (envelope.isRelease()) {
-      new HeldBatches(database)
+      new QuarantinedBatchStore(database)
           .holdBatch(batch, !new AppliedBatches(database).isPredecessorApplied(batch.header()));
       removeBatch(batch);
     } else if (!isApplied(batch, catalog, mergingBatches)) {
@@ -170,10 +169,15 @@ public final class UnverifiedBatches {
             sealed.getChainHead(),
             migration.getVersion(),
             migration.getHash().high());
-    BatchValidator.validateBatch(carrier, migration.getCatalog());
-    sealed.appendBatch(carrier, sender.clock().getEpochMillis());
-    new AppliedBatches(database).recordApplied(List.of(carrier));
-    return carrier;
+    // A failure rolls the caller's transaction back.
+    Batch linked =
+        sealed.appendCarrier(
+            carrier,
+            migration.getCatalog(),
+            envelope.batch().header().getPartitionId(),
+            sender.clock().getEpochMillis());
+    BatchValidator.validateBatch(linked, migration.getCatalog());
+    return linked;
   }
 
   /** Returns false if {@code batch} is listed already. */

@@ -15,17 +15,16 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The helper table in which {@link UniqueTriggers} evaluate a row, because NEW and OLD lack the
- * columns' affinities. Row 1 holds the new values, and row 2 the old values of an update.
+ * The helper table in which BEFORE triggers evaluate a row, because NEW and OLD lack the columns'
+ * affinities. Row 1 holds the new values. Row 2 holds the old values of an update, or an insert's
+ * values under the explicit key -1, which a trigger cannot tell from an omitted key.
  */
 final class CandidateTable {
   static final String ID = "_syncline_id";
 
   private final CapturedTable table;
   private final String name;
-  private final List<ColumnDefinition> indexedColumns;
   private final List<ColumnDefinition> columns;
-  private final List<Constraint> checks;
   private final boolean isKeyIndexed;
 
   CandidateTable(CapturedTable table, List<UniqueIndex> indexes) {
@@ -37,24 +36,10 @@ final class CandidateTable {
     Set<String> names = new HashSet<>();
     inputs.forEach(column -> names.add(SqlText.foldCase(column.name())));
     table.table().getKeyColumns().forEach(column -> names.add(SqlText.foldCase(column.name())));
-    indexedColumns = findColumns(names);
-    checks =
-        table.definition().getConstraints(Constraint.Kind.CHECK).stream()
-            .filter(
-                check ->
-                    !SqlText.getSource(table.definition().sql(), check.operand())
-                        .equals(AssignedKeys.IS_NOT_MARKER))
+    columns =
+        table.definition().columns().stream()
+            .filter(column -> names.contains(SqlText.foldCase(column.name())))
             .toList();
-    for (Constraint check : checks) {
-      names.addAll(table.definition().findInputColumns(check.operand()));
-    }
-    columns = findColumns(names);
-  }
-
-  private List<ColumnDefinition> findColumns(Set<String> foldedNames) {
-    return table.definition().columns().stream()
-        .filter(column -> foldedNames.contains(SqlText.foldCase(column.name())))
-        .toList();
   }
 
   String getName() {
@@ -64,10 +49,6 @@ final class CandidateTable {
   /** Returns whether an index reads the INTEGER PRIMARY KEY, which must then be assigned first. */
   boolean isKeyIndexed() {
     return isKeyIndexed;
-  }
-
-  boolean hasChecks() {
-    return !checks.isEmpty();
   }
 
   /** SQLite computes a generated column of NEW only from columns that some trigger reads. */
@@ -87,40 +68,52 @@ final class CandidateTable {
   }
 
   /** Returns the statements with which a trigger stores the key and what the indexes read. */
-  List<String> storeIndexedValues(boolean isInsert, boolean isBefore) {
-    String storeNew = updateRow(1, assignColumns(indexedColumns, "NEW", isInsert && isBefore));
-    return isInsert
+  List<String> storeIndexedValues(boolean isInsert) {
+    String storeNew = updateRow(1, assignColumns(true, isInsert));
+    return isInsert && !isKeyIndexed
         ? List.of(storeNew)
-        : List.of(storeNew, updateRow(2, assignColumns(indexedColumns, "OLD", false)));
+        : List.of(storeNew, updateRow(2, assignColumns(isInsert, false)));
   }
 
-  /** Returns the statement with which a BEFORE trigger also stores what the CHECKs read. */
-  String storeCheckedValues(boolean isInsert) {
-    return updateRow(1, assignColumns(columns, "NEW", isInsert));
+  /** Returns the default that REPLACE stores for NULL after the BEFORE triggers, or no tokens. */
+  static List<Token> getNullReplacement(ColumnDefinition column) {
+    return column
+        .findConstraint(Constraint.Kind.DEFAULT)
+        .filter(unused -> column.hasConstraint(Constraint.Kind.NOT_NULL))
+        .map(Constraint::operand)
+        .orElse(List.of());
   }
 
-  /** Returns the condition that the stored new values pass every CHECK. */
-  String createCheckTest() {
-    List<String> terms =
-        checks.stream()
-            .map(check -> "ifnull((" + table.qualifyExpression(check.operand(), "n") + "),1)")
-            .toList();
-    return terms.isEmpty()
-        ? "1"
-        : Text.format(
-            "(SELECT %s FROM %s AS n WHERE %s=1)", CapturedTable.joinTerms("AND", terms), name, ID);
+  /** Returns the value that {@code column} has if the row of a BEFORE trigger is stored. */
+  static String predictValue(CapturedTable table, ColumnDefinition column) {
+    String value = "NEW." + quoteIdentifier(column.name());
+    List<Token> replacement = getNullReplacement(column);
+    if (replacement.isEmpty()) {
+      return value;
+    }
+    Token first = replacement.get(0);
+    boolean isUnquotedText =
+        replacement.size() == 1
+            && first.isIdentifier()
+            && !first.matchesAny(
+                "NULL", "TRUE", "FALSE", "CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP");
+    return Text.format(
+        "ifnull(%s,%s)",
+        value,
+        isUnquotedText
+            ? SqlText.quoteString(first.getName())
+            : SqlText.getSource(table.definition().sql(), replacement));
   }
 
   private String updateRow(int id, String assignments) {
     return Text.format("UPDATE %s SET %s WHERE %s=%d", name, assignments, ID, id);
   }
 
-  private String assignColumns(
-      List<ColumnDefinition> assignedColumns, String qualifier, boolean isBeforeInsert) {
+  private String assignColumns(boolean isNew, boolean isBeforeInsert) {
     List<String> assignments = new ArrayList<>();
-    for (ColumnDefinition column : assignedColumns) {
+    for (ColumnDefinition column : columns) {
       String columnName = quoteIdentifier(column.name());
-      String value = qualifier + "." + columnName;
+      String value = isNew ? predictValue(table, column) : "OLD." + columnName;
       assignments.add(
           columnName + "=" + (isBeforeInsert && isAssignedKey(column) ? predictKey(value) : value));
     }

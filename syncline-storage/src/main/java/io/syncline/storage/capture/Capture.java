@@ -1,17 +1,18 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.EnforcingIndexSql;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.SchemaTable;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.SchemaTable;
 import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Installs the generated triggers that capture edits, assign keys and enforce UNIQUE. They are pure
- * SQL for SQLite 3.40, so they work in any client. Both operations run in the caller's transaction
- * and never scan a table.
+ * Installs the generated objects that capture edits, assign keys and enforce UNIQUE. They are pure
+ * SQL for SQLite 3.40, so they work in any client. All operations run in the caller's transaction.
+ * Only an index of {@link UniqueEnforcement} that is missing or suspended needs a scan.
  */
 public final class Capture {
   /** The table constraint that every table with an INTEGER PRIMARY KEY must declare. */
@@ -23,8 +24,11 @@ public final class Capture {
 
   static final String NAME_PREFIX = "_syncline_capture_";
 
-  private static final Pattern PROBE_NAME =
-      Pattern.compile(NAME_PREFIX + "\\w+ UNIQUE constraint failed: (.*\\.(?=index '))?");
+  private static final Pattern INTERNAL_NAME =
+      Pattern.compile(
+          NAME_PREFIX
+              + "\\w+ UNIQUE constraint failed: (.*\\.(?=index '))?|(?<=index ')"
+              + EnforcingIndexSql.NAME_PREFIX);
 
   private Capture() {}
 
@@ -33,7 +37,8 @@ public final class Capture {
    * an INTEGER PRIMARY KEY must have AUTOINCREMENT and {@link #KEY_MARKER_CHECK}.
    */
   public static void installTriggers(Database database, Catalog catalog, int siteId) {
-    removeTriggers(database);
+    dropObjects(database);
+    new UniqueEnforcement(database).activateIndexes(catalog);
     ViolationQuery.storeQuery(database, catalog);
     addObjects(database, catalog.getLiveTables(), siteId);
     KeyCounters.resetExhaustedCounters(database, () -> catalog);
@@ -46,15 +51,20 @@ public final class Capture {
     installer.installObjects();
   }
 
-  /** Drops the generated objects, so that DDL can change the tables that they name. */
+  /** Lets the caller write any rows without capture, until {@link #installTriggers}. */
   public static void removeTriggers(Database database) {
+    dropObjects(database);
+    UniqueEnforcement.suspendIndexes(database);
+  }
+
+  private static void dropObjects(Database database) {
     detachObjects(database);
     database
         .queryList(
             "SELECT type, name FROM sqlite_schema"
                 + " WHERE name GLOB iif(type = 'index', ?, ?) ORDER BY type",
             row -> "DROP " + row.getString(0) + " " + SqlText.quoteIdentifier(row.getString(1)),
-            GuardIndexes.NAME_GLOB,
+            BlobGuards.NAME_GLOB,
             NAME_PREFIX + "*")
         .forEach(database::executeScript);
   }
@@ -74,14 +84,14 @@ public final class Capture {
               "UPDATE sqlite_schema SET sql = printf(?, name, tbl_name)"
                   + " WHERE type = 'index' AND name GLOB ?",
               "CREATE INDEX %s ON \"%w\"(0 + 0) WHERE 0",
-              GuardIndexes.NAME_GLOB);
+              BlobGuards.NAME_GLOB);
         });
   }
 
   /** Returns whether the generated objects are those of this format version. */
   public static boolean isCurrent(Database database) {
     return database.queryLong(
-            "SELECT count(*) FROM pragma_table_info(?)", UniqueActions.MARKER_TABLE)
+            "SELECT count(*) FROM pragma_table_info(?)", ExemptionWriter.EXEMPT_TABLE)
         > 0;
   }
 
@@ -90,11 +100,11 @@ public final class Capture {
    * replicated table, also after VACUUM, unless that table was dropped and created again.
    */
   public static String getSentinelTableName() {
-    return UniqueActions.MARKER_TABLE;
+    return DuplicateRemover.MARKER_TABLE;
   }
 
-  /** Returns {@code message} as plain SQLite words it, if it names a UNIQUE constraint's probe. */
+  /** Returns {@code message} as plain SQLite words it, if it names a generated object. */
   public static String removeProbeName(String message) {
-    return PROBE_NAME.matcher(message).replaceFirst("");
+    return INTERNAL_NAME.matcher(message).replaceFirst("");
   }
 }

@@ -3,9 +3,9 @@ package io.syncline.storage.capture;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.storage.capture.CapturedTable.RowidKind;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.SchemaTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +27,7 @@ final class CaptureInstaller {
   private final Database database;
   private final int siteId;
   private final List<String> statements = new ArrayList<>();
-  private final GuardIndexes guards = new GuardIndexes();
+  private final BlobGuards guards = new BlobGuards();
   private final List<Long> userTriggerRowids = new ArrayList<>();
 
   /** Oldest first, which is the reverse of the firing order. */
@@ -37,9 +37,10 @@ final class CaptureInstaller {
     this.database = database;
     this.siteId = siteId;
     statements.add(RowTriggers.CREATE_UPDATE_SIZE_VIEW);
-    statements.add(UniqueActions.CREATE_MARKER_TABLE);
-    statements.add(UniqueActions.CREATE_RECURSION_TRIGGER);
-    statements.add(RollbackLatch.CREATE_TABLE);
+    statements.add(DuplicateRemover.CREATE_MARKER_TABLE);
+    statements.add(DuplicateRemover.CREATE_RECURSION_TRIGGER);
+    statements.add(ReplaceDetector.createObjects());
+    statements.add(DuplicateTracker.CREATE_CHANGE_TABLE);
     statements.addAll(AssignedKeys.createSharedTables(siteId));
   }
 
@@ -51,8 +52,8 @@ final class CaptureInstaller {
     CapturedTable table = CapturedTable.load(database, catalogTable);
     List<UniqueIndex> indexes = UniqueIndex.loadAll(database, table);
     List<Trigger> userTriggers = readUserTriggers(table);
-    UniqueTriggers unique =
-        indexes.isEmpty() ? null : new UniqueTriggers(table, indexes, !userTriggers.isEmpty());
+    UniqueConflictTriggers unique =
+        indexes.isEmpty() ? null : new UniqueConflictTriggers(database, table, indexes);
     RowTriggers rowTriggers = new RowTriggers(table);
     List<String> beforeTriggers = createConstraintTriggers(table, unique);
     beforeTriggers.addAll(rowTriggers.createStartTriggers());
@@ -61,15 +62,20 @@ final class CaptureInstaller {
     triggers.addAll(userTriggers);
     if (unique != null) {
       statements.addAll(unique.createTables());
-      addGeneratedTriggers(table, unique.createAfterTriggers());
+      addGeneratedTriggers(table, unique.createAfterTriggers(!userTriggers.isEmpty()));
     }
     addGeneratedTriggers(table, rowTriggers.createEndTriggers());
-    guards.addTable(table, indexes);
+    if (unique != null) {
+      addGeneratedTriggers(table, unique.createCaptureTriggers());
+    }
+    guards.addTable(table);
   }
 
   void installObjects() {
     statements.forEach(database::executeScript);
+    ExemptionWriter.createExemptTable(database);
     guards.allocateIndexes(database);
+    Runnable triggerEdit = UniqueEnforcement.prepareTriggerEdit(database);
     SchemaTable.editRows(
         database,
         () -> {
@@ -84,13 +90,14 @@ final class CaptureInstaller {
                 trigger.tableName,
                 trigger.sql);
           }
+          triggerEdit.run();
         });
   }
 
   /** Returns the BEFORE triggers for keys and UNIQUE in firing order. */
   private List<String> createConstraintTriggers(
-      CapturedTable table, @Nullable UniqueTriggers unique) {
-    List<String> result = new ArrayList<>();
+      CapturedTable table, @Nullable UniqueConflictTriggers unique) {
+    List<String> result = new ArrayList<>(PartitionGuard.createTriggers(table));
     if (table.rowidKind() == RowidKind.KEY) {
       checkKeyDeclaration(table);
       AssignedKeys keys = new AssignedKeys(table);

@@ -11,7 +11,7 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -124,6 +124,54 @@ public record CapturedTable(Table table, TableDefinition definition, RowidKind r
     return qualifyColumns(qualifier, table.getKeyColumns());
   }
 
+  List<String> getQuotedKeyNames() {
+    return table.getKeyColumns().stream().map(column -> quoteIdentifier(column.name())).toList();
+  }
+
+  /** Returns the columns in which a helper table stores a key. */
+  String listHelperKeyNames() {
+    return table.getKeyColumns().stream()
+        .map(CapturedTable::getHelperKeyName)
+        .collect(Collectors.joining(","));
+  }
+
+  List<String> getHelperKeyValues(String helperAlias) {
+    return table.getKeyColumns().stream()
+        .map(column -> helperAlias + "." + getHelperKeyName(column))
+        .toList();
+  }
+
+  /** Returns the condition that the row {@code alias} has the key in a helper table's row. */
+  String matchHelperKey(String alias, String helperAlias) {
+    return matchKey(alias, column -> helperAlias + "." + getHelperKeyName(column));
+  }
+
+  /** It differs from the key's name, which a table named "old" would resolve to its own column. */
+  private static String getHelperKeyName(Column keyColumn) {
+    return "_syncline_key_" + keyColumn.id();
+  }
+
+  /** Returns the declared conflict action of the primary key, in lower case. */
+  String getKeyConflictAction() {
+    return definition.getConstraints(Constraint.Kind.PRIMARY_KEY).stream()
+        .map(Constraint::conflictAction)
+        .findFirst()
+        .orElse("abort");
+  }
+
+  /** Returns the event of an update that can change a row's key or its entry in {@code indexes}. */
+  String formatUpdateEvent(List<UniqueIndex> indexes) {
+    return Stream.of(
+            indexes.stream()
+                .flatMap(index -> index.findInputColumns().stream())
+                .map(ColumnDefinition::name),
+            table.getKeyColumns().stream().map(Column::name),
+            streamRowidNames())
+        .flatMap(names -> names.map(SqlText::quoteIdentifier))
+        .distinct()
+        .collect(Collectors.joining(",", "UPDATE OF ", ""));
+  }
+
   List<String> getCellValues(String qualifier) {
     return qualifyColumns(qualifier, table.getCellColumns());
   }
@@ -180,6 +228,13 @@ public record CapturedTable(Table table, TableDefinition definition, RowidKind r
         getQuotedName(),
         condition.isEmpty() ? "" : " WHEN " + condition,
         String.join("; ", body));
+  }
+
+  /** Like {@link #createTrigger}, on one of this table's helper tables. */
+  String createHelperTrigger(String purpose, String event, String helperTable, List<String> body) {
+    return Text.format(
+        "CREATE TRIGGER %s %s ON %s BEGIN %s; END",
+        getObjectName(purpose), event, helperTable, String.join("; ", body));
   }
 
   String getObjectName(String purpose) {

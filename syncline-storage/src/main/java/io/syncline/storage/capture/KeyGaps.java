@@ -1,7 +1,7 @@
 package io.syncline.storage.capture;
 
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.util.List;
 
 /** Reads the gaps that {@link AssignedKeys} recorded within the keys of one INSERT. */

@@ -1,10 +1,10 @@
 package io.syncline.storage.capture;
 
-import static io.syncline.storage.capture.RecordKind.KIND_SQL;
-import static io.syncline.storage.capture.RecordKind.SLOT_COUNT;
+import static io.syncline.storage.capture.OutboxRecordKind.KIND_SQL;
+import static io.syncline.storage.capture.OutboxRecordKind.SLOT_COUNT;
 
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.JulianDay;
+import io.syncline.pages.sqlite.JulianDay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -34,7 +34,48 @@ public final class OutboxSql {
   /** The wall time of a start record. */
   public static final String WALL_MILLIS = JulianDay.toEpochMillisSql("v0");
 
+  static final String FLAG_SLOT = "v" + (SLOT_COUNT - 1);
+
+  /** In the last slot of a placeholder, the result of {@link ReplaceDetector}. */
+  static final String REPLACE_FLAG = "'_syncline_replace'";
+
+  /** In the last slot of a DELETE_START, marks a row that the next write's REPLACE would delete. */
+  private static final String CONFLICT_FLAG = "'conflict'";
+
+  public static final String IS_CONFLICT_START = FLAG_SLOT + " = " + CONFLICT_FLAG;
+
+  /** Whether the outbox, in which no edit has ended, has a write that can have taken place. */
+  public static final String HAS_UNFINISHED_WRITE =
+      Text.format(
+          """
+          EXISTS(SELECT 1 FROM (SELECT sequence AS position, %2$s AS kind,
+              (SELECT %2$s FROM %1$s WHERE sequence = record.sequence + 1) AS next_kind
+            FROM %1$s AS record WHERE sequence > (SELECT reconciled_sequence FROM _syncline_outbox_state))
+          WHERE CASE kind WHEN %3$d THEN next_kind IS NOT %6$d WHEN %4$d THEN next_kind < %6$d WHEN %5$d THEN 1 END
+            AND NOT EXISTS(SELECT 1 FROM %1$s WHERE sequence = position AND %7$s)
+            AND NOT EXISTS(SELECT 1 FROM %1$s WHERE sequence = position - 1 AND %7$s))
+          OR EXISTS(SELECT 1 FROM %1$s
+            WHERE sequence > (SELECT reconciled_sequence FROM _syncline_outbox_state) AND %8$s)""",
+          TABLE,
+          KIND_SQL,
+          OutboxRecordKind.INSERT_START.code,
+          OutboxRecordKind.UPDATE_START.code,
+          OutboxRecordKind.DELETE_START.code,
+          OutboxRecordKind.PRIOR_ROW.code,
+          IS_CONFLICT_START,
+          FLAG_SLOT + " = " + REPLACE_FLAG);
+
   private OutboxSql() {}
+
+  /** Returns the statements that append the DELETE_START of a row that REPLACE may delete. */
+  static List<String> createConflictStart(int tableId, List<String> key) {
+    List<String> values = new ArrayList<>(List.of("julianday()"));
+    values.addAll(key);
+    while (values.size() < SLOT_COUNT) {
+      values.add(values.size() == SLOT_COUNT - 1 ? CONFLICT_FLAG : "NULL");
+    }
+    return createAppends(OutboxRecordKind.DELETE_START, tableId, values, "");
+  }
 
   /**
    * An update that ends directly after its start changed no column, and is not an edit. The
@@ -53,9 +94,9 @@ public final class OutboxSql {
           SELECT max(kind) FROM earlier) <> %5$d)""",
         TABLE,
         KIND_SQL,
-        RecordKind.INSERT_END.code,
-        RecordKind.UPDATE_END.code,
-        RecordKind.UPDATE_START.code,
+        OutboxRecordKind.INSERT_END.code,
+        OutboxRecordKind.UPDATE_END.code,
+        OutboxRecordKind.UPDATE_START.code,
         initialCount,
         afterSequence,
         FIRST_SEQUENCE);
@@ -82,11 +123,11 @@ public final class OutboxSql {
    * @param clauses the FROM and WHERE clauses of the values, or an empty string
    */
   public static List<String> createAppends(
-      RecordKind kind, int id, List<String> values, String clauses) {
+      OutboxRecordKind kind, int id, List<String> values, String clauses) {
     List<String> statements = new ArrayList<>();
     for (int start = 0; start == 0 || start < values.size(); start += SLOT_COUNT) {
       List<String> slots = values.subList(start, Math.min(values.size(), start + SLOT_COUNT));
-      long operation = start == 0 ? kind.toOperation(id) : RecordKind.CONTINUATION.code;
+      long operation = start == 0 ? kind.toOperation(id) : OutboxRecordKind.CONTINUATION.code;
       statements.add(createInsert(Long.toString(operation), slots, clauses));
     }
     return statements;

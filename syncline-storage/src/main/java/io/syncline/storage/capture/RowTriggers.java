@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Generates the triggers that append one table's writes to the outbox. See {@link RecordKind}. */
+/**
+ * Generates the triggers that append one table's writes to the outbox. See {@link
+ * OutboxRecordKind}.
+ */
 final class RowTriggers {
   /** The size of the running update's cells. Only a large cell or key consults it. */
   static final String CREATE_UPDATE_SIZE_VIEW =
@@ -27,9 +30,12 @@ final class RowTriggers {
         SELECT sequence FROM %2$s WHERE %5$s ORDER BY sequence DESC LIMIT 1)""",
               Capture.NAME_PREFIX,
               OutboxSql.TABLE,
-              RecordKind.KIND_SQL,
-              RecordKind.CELL.code,
-              RecordKind.IS_START_SQL));
+              OutboxRecordKind.KIND_SQL,
+              OutboxRecordKind.CELL.code,
+              OutboxRecordKind.IS_START_SQL));
+
+  /** A block of row clocks must hold several keys, or the root block repeats every one. */
+  private static final int MAX_KEY_BYTES = 100 << 10;
 
   private static final int MAX_UNCHECKED_CELL_BYTES = 512;
   private static final String RAISE_TOO_LARGE =
@@ -68,7 +74,10 @@ final class RowTriggers {
     }
     triggers.add(
         table.createTrigger(
-            "delete_start", "BEFORE DELETE", "", appendStart(RecordKind.DELETE_START, "OLD", "")));
+            "delete_start",
+            "BEFORE DELETE",
+            "",
+            appendStart(OutboxRecordKind.DELETE_START, "OLD", "")));
     table
         .findHiddenRowidName()
         .ifPresent(
@@ -79,8 +88,8 @@ final class RowTriggers {
                         "BEFORE UPDATE OF " + listNames(table.streamRowidNames()),
                         Text.format("NEW.%1$s <> OLD.%1$s", rowid),
                         appendRowidConflict(rowid))));
-    List<String> keyChange = new ArrayList<>(appendStart(RecordKind.DELETE_START, "OLD", ""));
-    keyChange.addAll(appendInsertStart(table.getKeyValues("NEW"), "1"));
+    List<String> keyChange = new ArrayList<>(appendStart(OutboxRecordKind.DELETE_START, "OLD", ""));
+    keyChange.addAll(appendInsertStart(table.getKeyValues("NEW"), table.getCellValues("t")));
     triggers.add(
         table.createTrigger("key_start", "BEFORE " + getKeyUpdateEvent(), isKeyChanged, keyChange));
     triggers.add(
@@ -88,7 +97,7 @@ final class RowTriggers {
             "update_start",
             "BEFORE UPDATE",
             "NOT " + isKeyChanged,
-            appendStart(RecordKind.UPDATE_START, "NEW", "")));
+            appendStart(OutboxRecordKind.UPDATE_START, "NEW", "")));
     for (Column column : table.table().getCellColumns()) {
       if (!keyColumns.contains(column)) {
         triggers.add(createCellTrigger(column));
@@ -109,8 +118,8 @@ final class RowTriggers {
         event,
         selectFromStoredRow(createKeyChangeTest("t")),
         concatenateLists(
-            appendStart(RecordKind.DELETE_START, "t", storedRowClauses),
-            appendStart(RecordKind.DELETE_START, "OLD", "")));
+            appendStart(OutboxRecordKind.DELETE_START, "t", storedRowClauses),
+            appendStart(OutboxRecordKind.DELETE_START, "OLD", "")));
   }
 
   private String createLargeKeyTrigger() {
@@ -142,11 +151,13 @@ final class RowTriggers {
   List<String> createEndTriggers() {
     List<String> insertEnd =
         createAppends(
-            RecordKind.INSERT_END,
+            OutboxRecordKind.INSERT_END,
             concatenateLists(table.getKeyValues("NEW"), table.getCellValues("NEW")),
             "");
-    List<String> deleteEnd = createAppends(RecordKind.DELETE_END, table.getKeyValues("OLD"), "");
-    List<String> updateEnd = createAppends(RecordKind.UPDATE_END, table.getKeyValues("NEW"), "");
+    List<String> deleteEnd =
+        createAppends(OutboxRecordKind.DELETE_END, table.getKeyValues("OLD"), "");
+    List<String> updateEnd =
+        createAppends(OutboxRecordKind.UPDATE_END, table.getKeyValues("NEW"), "");
     return List.of(
         table.createTrigger("insert_end", "AFTER INSERT", "", insertEnd),
         table.createTrigger("delete_end", "AFTER DELETE", "", deleteEnd),
@@ -165,15 +176,33 @@ final class RowTriggers {
           "insert_start",
           "BEFORE INSERT",
           AssignedKeys.IS_NOT_MARKER,
-          appendInsertStart(List.of(keys.getFinalKey()), "NOT " + keys.getAssignmentTest()));
+          appendInsertStart(
+              List.of(keys.getFinalKey(), keys.getAssignmentTest()), listAbbreviatedPriorValues()));
     }
     List<String> body = new ArrayList<>();
     table.findHiddenRowidName().ifPresent(rowid -> body.addAll(appendRowidConflict(rowid)));
-    body.addAll(appendInsertStart(table.getKeyValues("NEW"), "1"));
+    body.addAll(appendInsertStart(table.getKeyValues("NEW"), listAbbreviatedPriorValues()));
     return table.createTrigger("insert_start", "BEFORE INSERT", "", body);
   }
 
-  private List<String> appendInsertStart(List<String> keyValues, String canKeyExist) {
+  /**
+   * Every connection parses these expressions, so columns for numbers have none. An added column
+   * stays whole too, because an old application's REPLACE is undone from this record.
+   */
+  private List<String> listAbbreviatedPriorValues() {
+    return table.table().getCellColumns().stream()
+        .map(
+            column ->
+                column.affinity() == Affinity.INTEGER
+                        || column.affinity() == Affinity.REAL
+                        || (table.table().isAddedColumn(column) && column.derivation() == null)
+                    ? qualifyColumn("t", column)
+                    : ValueDigests.formatPriorValue(
+                        qualifyColumn("t", column), qualifyColumn("NEW", column)))
+        .toList();
+  }
+
+  private List<String> appendInsertStart(List<String> keyValues, List<String> priorValues) {
     List<String> body = new ArrayList<>();
     for (Column column : keyColumns) {
       if (canStoreIntegralReal(column)) {
@@ -187,14 +216,21 @@ final class RowTriggers {
     table.getCellValues("NEW").forEach(value -> sizes.add(createSizeExpression(value)));
     sizes.add(createKeySizeExpression());
     body.add(RAISE_TOO_LARGE + joinTerms("+", sizes) + ">" + Capture.MAX_EDIT_BYTES);
+    if (table.rowidKind() != RowidKind.KEY) {
+      body.add(
+          Text.format(
+              "SELECT RAISE(ABORT,'a key is limited to %d KiB; use a hash of it') WHERE %s>%d",
+              MAX_KEY_BYTES >> 10, createKeySizeExpression(), 2 * MAX_KEY_BYTES));
+    }
     body.addAll(
         createAppends(
-            RecordKind.INSERT_START, concatenateLists(List.of("julianday()"), keyValues), ""));
+            OutboxRecordKind.INSERT_START,
+            concatenateLists(List.of("julianday()"), keyValues),
+            ""));
     String priorRow =
-        Text.format(
-            "FROM %s AS t WHERE %s AND %s",
-            table.getQuotedName(), canKeyExist, table.matchKey("t", "NEW"));
-    body.addAll(createAppends(RecordKind.PRIOR_ROW, table.getCellValues("t"), priorRow));
+        Text.format("FROM %s AS t WHERE %s", table.getQuotedName(), table.matchKey("t", "NEW"));
+    body.addAll(createAppends(OutboxRecordKind.PRIOR_ROW, priorValues, priorRow));
+    body.add(ReplaceDetector.detectReplace(table.getKeyConflictAction(), 2));
     return body;
   }
 
@@ -211,7 +247,7 @@ final class RowTriggers {
    */
   private List<String> appendRowidConflict(String rowid) {
     return appendStart(
-        RecordKind.DELETE_START,
+        OutboxRecordKind.DELETE_START,
         "t",
         Text.format("FROM %1$s AS t WHERE t.%2$s = NEW.%2$s", table.getQuotedName(), rowid));
   }
@@ -224,7 +260,7 @@ final class RowTriggers {
         createChangeTest(column, "NEW", "OLD")
             + " OR "
             + selectFromStoredRow(createChangeTest(column, "NEW", "t"));
-    String operation = Long.toString(RecordKind.CELL.toOperation(column.id()));
+    String operation = Long.toString(OutboxRecordKind.CELL.toOperation(column.id()));
     List<String> values = new ArrayList<>(List.of(newValue));
     if (table.hasConstraint(column, Constraint.Kind.NOT_NULL)
         && table.hasConstraint(column, Constraint.Kind.DEFAULT)) {
@@ -260,14 +296,14 @@ final class RowTriggers {
         "BEFORE UPDATE OF " + quoteIdentifier(column.name()),
         createRealZeroTest(qualifyColumn("NEW", column)),
         OutboxSql.createAppends(
-            RecordKind.PRIOR_CELL, column.id(), List.of(qualifyColumn("OLD", column)), ""));
+            OutboxRecordKind.PRIOR_CELL, column.id(), List.of(qualifyColumn("OLD", column)), ""));
   }
 
   private static String createRealZeroTest(String value) {
     return Text.format("%1$s=0 AND typeof(%1$s)='real'", value);
   }
 
-  private String createKeyChangeTest(String alias) {
+  String createKeyChangeTest(String alias) {
     return joinTerms(
         "OR", keyColumns.stream().map(column -> createChangeTest(column, alias, "OLD")).toList());
   }
@@ -297,12 +333,12 @@ final class RowTriggers {
         + listNames(Stream.concat(keyColumns.stream().map(Column::name), rowidNames));
   }
 
-  private List<String> appendStart(RecordKind kind, String qualifier, String clauses) {
+  private List<String> appendStart(OutboxRecordKind kind, String qualifier, String clauses) {
     return createAppends(
         kind, concatenateLists(List.of("julianday()"), table.getKeyValues(qualifier)), clauses);
   }
 
-  private List<String> createAppends(RecordKind kind, List<String> values, String clauses) {
+  private List<String> createAppends(OutboxRecordKind kind, List<String> values, String clauses) {
     return OutboxSql.createAppends(kind, table.getId(), values, clauses);
   }
 

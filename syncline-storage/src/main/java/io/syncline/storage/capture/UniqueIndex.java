@@ -2,18 +2,22 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.schema.EnforcingIndexSql;
+import io.syncline.core.schema.ExpressionRules;
 import io.syncline.core.schema.IndexMasks;
 import io.syncline.core.schema.UniqueConstraint;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.IndexDefinition;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
+import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -23,12 +27,14 @@ import java.util.stream.Collectors;
  * A {@link UniqueConstraint} resolved against the stored definition of its index.
  *
  * @param number its 1-based position in the order in which SQLite checks the table's constraints
+ * @param sql the stored definition of its plain index
  * @param indexHint the INDEXED BY clause for lookups, or an empty string
  */
 record UniqueIndex(
     UniqueConstraint constraint,
     int number,
     CapturedTable table,
+    String sql,
     IndexDefinition definition,
     List<String> collations,
     String indexHint) {
@@ -62,11 +68,17 @@ record UniqueIndex(
     }
     IndexDefinition definition = IndexMasks.parseDeclaration(sql);
     String hint = " INDEXED BY " + quoteIdentifier(constraint.indexName());
-    UniqueIndex hinted = new UniqueIndex(constraint, number, table, definition, collations, hint);
-    // Only the condition of a partial index can make another index look better.
-    return !definition.predicate().isEmpty() && hinted.canPrepareLookup(database)
+    UniqueIndex hinted =
+        new UniqueIndex(constraint, number, table, sql, definition, collations, hint);
+    // Only the condition of a partial index can make another index look better. A later mask would
+    // make the hint an error.
+    return !definition.predicate().isEmpty()
+            && new ExpressionRules(table.definition())
+                .listDependentRowConditions(definition)
+                .isEmpty()
+            && hinted.canPrepareLookup(database)
         ? hinted
-        : new UniqueIndex(constraint, number, table, definition, collations, "");
+        : new UniqueIndex(constraint, number, table, sql, definition, collations, "");
   }
 
   private static List<String> readCollations(Database database, UniqueConstraint constraint) {
@@ -98,22 +110,93 @@ record UniqueIndex(
     return definition.terms().stream().allMatch(this::isColumn);
   }
 
-  /** Returns a query on the rows {@code t} that have the indexed values of NEW. */
-  String selectMatchesOfNew(String results, String condition) {
-    return formatLookup(results, "", "NEW", condition);
+  boolean isMasked() {
+    return !IndexMasks.removeMasks(sql).equals(sql);
+  }
+
+  /** Returns the expressions that the index reads as JSON without testing them. */
+  List<String> listJsonDocuments() {
+    return new ExpressionRules(table.definition()).listUnvalidatedDocuments(definition);
+  }
+
+  String getEnforcingIndexName() {
+    return EnforcingIndexSql.NAME_PREFIX + constraint.indexName();
+  }
+
+  /**
+   * Returns false if every row must count as exempt: SQLite versions would disagree on the entries,
+   * or SQL cannot read their rowids.
+   */
+  boolean hasEnforcingIndex() {
+
+    return (!isMasked()
+            || new ExpressionRules(table.definition())
+                .findVersionDependence("", definition)
+                .isEmpty())
+        && (table.rowidKind() != CapturedTable.RowidKind.HIDDEN
+            || table.findHiddenRowidName().isPresent());
+  }
+
+  /** Returns a query on the other rows {@code t} that duplicate the stored row with NEW's key. */
+  String selectDuplicatesOfStoredRow(String results) {
+    return selectMatches(
+        results,
+        table.getQuotedName(),
+        table.matchKey("n", "NEW") + " AND NOT " + table.matchKey("t", "n"));
+  }
+
+  /**
+   * Returns the FROM and WHERE clauses for the rows {@code t} that have a duplicate. They find the
+   * duplicated values in one pass over the index.
+   */
+  String formatDuplicateClauses() {
+    List<String> terms = getTerms("t");
+    List<String> groupTerms = getTerms("member");
+    List<String> aliasedTerms = new ArrayList<>();
+    List<String> conditions = new ArrayList<>(List.of(getPredicate("t")));
+    for (int position = 0; position < terms.size(); position++) {
+      aliasedTerms.add(groupTerms.get(position) + " AS term" + position);
+      conditions.add(terms.get(position) + " = clash.term" + position);
+    }
+    return Text.format(
+        """
+        FROM (SELECT %1$s FROM %2$s AS member WHERE %3$s GROUP BY %4$s HAVING count(*) > 1) AS clash
+        CROSS JOIN %2$s AS t WHERE %5$s""",
+        String.join(",", aliasedTerms),
+        table.getQuotedName(),
+        getPredicate("member"),
+        String.join(",", groupTerms),
+        String.join(" AND ", conditions));
+  }
+
+  /** Like {@link #formatDuplicateClauses}, with one lookup for each row instead of a scan. */
+  String formatRowDuplicateClauses() {
+    return Text.format(
+        "FROM %1$s AS t WHERE %2$s AND (SELECT count(*) FROM %1$s AS member WHERE %3$s) > 1",
+        table.getQuotedName(), getPredicate("t"), matchRows("member", "t"));
+  }
+
+  /** Like {@link #matchRows}, for the values that NEW will be stored with. The index is plain. */
+  String matchNewRow(String alias) {
+    List<String> conditions = new ArrayList<>();
+    for (String term : getTerms(alias)) {
+      String name = definition.terms().get(conditions.size()).get(0).getName();
+      conditions.add(
+          term
+              + " = "
+              + CandidateTable.predictValue(
+                  table, table.definition().findColumn(name).orElseThrow()));
+    }
+    return String.join(" AND ", conditions);
   }
 
   /**
    * Returns a query on the rows {@code t} that duplicate a row {@code n} of {@code sourceTable}.
    */
   String selectMatches(String results, String sourceTable, String condition) {
-    return formatLookup(results, sourceTable + " AS n CROSS JOIN ", "n", condition);
-  }
-
-  private String formatLookup(String results, String join, String alias, String condition) {
     return Text.format(
-        "SELECT %s FROM %s%s AS t%s WHERE %s AND %s",
-        results, join, table.getQuotedName(), indexHint, condition, matchRows("t", alias));
+        "SELECT %s FROM %s AS n CROSS JOIN %s AS t%s WHERE %s AND %s",
+        results, sourceTable, table.getQuotedName(), indexHint, condition, matchRows("t", "n"));
   }
 
   /** Returns the indexed expressions of the row {@code alias}, each with its collation. */
@@ -136,13 +219,20 @@ record UniqueIndex(
         : "(" + table.qualifyExpression(definition.predicate(), alias) + ")";
   }
 
-  /** Returns the condition that two rows are in the index with equal, non-NULL values. */
+  /**
+   * Returns the condition that two rows are in the index with equal, non-NULL values. It is false
+   * if the row {@code alias} has JSON5 and the client's SQLite cannot read that.
+   */
   String matchRows(String alias, String otherAlias) {
     List<String> conditions = new ArrayList<>();
-    List<String> otherTerms = getTerms(otherAlias);
-    for (String term : getTerms(alias)) {
-      conditions.add(term + " = " + otherTerms.get(conditions.size()));
+    for (String document : listJsonDocuments()) {
+      conditions.add(
+          Text.format(
+              "(sqlite_version() >= '3.42' OR %1$s ISNULL OR json_valid(%1$s))",
+              table.qualifyExpression(Tokenizer.tokenize(document), alias)));
     }
+    Iterator<String> otherTerms = getTerms(otherAlias).iterator();
+    getTerms(alias).forEach(term -> conditions.add(term + " = " + otherTerms.next()));
     if (!definition.predicate().isEmpty()) {
       conditions.add(getPredicate(alias));
       conditions.add(getPredicate(otherAlias));
@@ -176,7 +266,7 @@ record UniqueIndex(
         .collect(Collectors.joining(", "));
   }
 
-  private boolean isColumn(List<Token> term) {
+  boolean isColumn(List<Token> term) {
     return term.size() == 1 && table.definition().findColumn(term.get(0).getName()).isPresent();
   }
 }

@@ -7,13 +7,6 @@ import io.syncline.storage.capture.CapturedTable.RowidKind;
 
 /** Adds conditions that hide Syncline's own writes from the application's triggers. */
 public final class UserTriggers {
-  /** Returns a row if TEMP triggers on the table in its parameter need {@link #addLatchGuard}. */
-  public static final String SELECT_UNIQUE_GUARD_SQL =
-      "SELECT name FROM sqlite_schema WHERE tbl_name = ? COLLATE NOCASE AND name GLOB '_syncline_unique_guard_*'"
-          + " AND EXISTS(SELECT 1 FROM sqlite_schema WHERE name = '"
-          + RollbackLatch.TABLE
-          + "')";
-
   private UserTriggers() {}
 
   /** Returns the trigger {@code sql} with every condition that {@code table} needs. Idempotent. */
@@ -22,9 +15,8 @@ public final class UserTriggers {
     if (table.table().getUniqueConstraints().isEmpty()) {
       return guardedSql;
     }
-    guardedSql = addCondition(guardedSql, "INSERT", UniqueActions.IS_NOT_RAISING);
-    guardedSql = addCondition(guardedSql, "UPDATE", UniqueActions.IS_NOT_RAISING);
-    return addCondition(guardedSql, "DELETE", UniqueActions.createNotReplacingTest(table.getId()));
+    return addCondition(
+        guardedSql, "DELETE", DuplicateRemover.createNotReplacingTest(table.getId()));
   }
 
   /** Hides the marker row of {@link AssignedKeys} from a BEFORE INSERT trigger. Idempotent. */
@@ -32,17 +24,9 @@ public final class UserTriggers {
     return addCondition(sql, "INSERT", AssignedKeys.IS_NOT_MARKER);
   }
 
-  /**
-   * Keeps a TEMP trigger, which precedes the generated ones, from firing once a duplicate has made
-   * its statement certain to fail. Idempotent.
-   */
-  public static String addLatchGuard(String sql) {
-    return addCondition(sql, RollbackLatch.IS_NOT_SET);
-  }
-
   /** Hides the rows that REPLACE deletes from a TEMP DELETE trigger. Idempotent. */
   public static String addReplaceGuard(String sql, int tableId) {
-    return addCondition(sql, UniqueActions.createNotReplacingTest(tableId));
+    return addCondition(sql, DuplicateRemover.createNotReplacingTest(tableId));
   }
 
   private static String addCondition(String sql, String event, String condition) {

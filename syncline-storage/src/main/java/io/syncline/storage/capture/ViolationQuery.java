@@ -3,7 +3,7 @@ package io.syncline.storage.capture;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
 import java.util.Locale;

@@ -11,14 +11,18 @@ import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.inspect.Violation;
 import io.syncline.storage.inspect.Violation.Kind;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
-import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,6 +38,7 @@ public final class Violations {
    *
    * @param guardedClauses like {@code clauses}, but selects the rows that have {@link
    *     CheckFailures}
+   * @param rowClauses like {@code clauses}, but fast for a single row
    */
   record Query(
       Kind kind,
@@ -42,14 +47,16 @@ public final class Violations {
       String constraint,
       List<String> values,
       String clauses,
-      String guardedClauses) {
+      String guardedClauses,
+      String rowClauses) {
     Query(
         Kind kind,
         CapturedTable table,
         String constraint,
         List<String> values,
         String clauses,
-        String guardedClauses) {
+        String guardedClauses,
+        String rowClauses) {
       this(
           kind,
           table.table().getName(),
@@ -57,7 +64,8 @@ public final class Violations {
           constraint,
           values,
           clauses,
-          guardedClauses);
+          guardedClauses,
+          rowClauses);
     }
   }
 
@@ -103,6 +111,62 @@ public final class Violations {
           }
           return violations;
         });
+  }
+
+  /**
+   * Passes the violations of the rows that {@code keySource} gives to its second argument, for each
+   * replicated table. It scans no table.
+   */
+  public void checkRows(
+      BiConsumer<Table, Consumer<List<Value>>> keySource, Consumer<Violation> consumer) {
+    Map<Integer, List<Consumer<List<Value>>>> checksByTableId = new HashMap<>();
+    for (Table table : catalog.getLiveTables()) {
+      keySource.accept(
+          table,
+          key ->
+              checksByTableId
+                  .computeIfAbsent(
+                      table.getId(),
+                      id ->
+                          createTableQueries(table).stream()
+                              .map(query -> createRowCheck(table, query, consumer))
+                              .toList())
+                  .forEach(check -> check.accept(key)));
+    }
+  }
+
+  private Consumer<List<Value>> createRowCheck(
+      Table table, Query query, Consumer<Violation> consumer) {
+    String keyTest =
+        IntStream.range(0, query.key.size())
+            .mapToObj(
+                index ->
+                    query.key.get(index)
+                        + " = ? COLLATE "
+                        + table.getKeyColumns().get(index).keyCollation())
+            .collect(Collectors.joining(" AND "));
+    String testSql = Text.format("SELECT 1 %s AND %s", query.rowClauses, keyTest);
+    String valuesSql =
+        Text.format(
+            "SELECT %s FROM %s AS t WHERE %s",
+            String.join(",", Stream.concat(query.key.stream(), query.values.stream()).toList()),
+            quoteIdentifier(query.tableName),
+            keyTest);
+    return key -> {
+      if (isViolated(testSql, key)) {
+        database.forEachRow(
+            valuesSql, row -> consumer.accept(readViolation(query, row)), key.toArray());
+      }
+    };
+  }
+
+  private static Violation readViolation(Query query, Statement row) {
+    return new Violation(
+        query.kind,
+        query.tableName,
+        query.constraint,
+        readValues(row, 0, query.key.size()),
+        readValues(row, query.key.size(), row.getColumnCount()));
   }
 
   /** Returns the number of rows that break a constraint, once for each constraint. */
@@ -170,7 +234,7 @@ public final class Violations {
 
   private void selectRows(Query query, String clauses, int maxCount, Consumer<Violation> consumer) {
     List<String> columns = new ArrayList<>(query.key);
-    int keyCount = columns.size();
+
     String order = String.join(",", columns);
     if (query.kind == Kind.UNIQUE) {
       order = String.join(",", query.values) + "," + order;
@@ -178,36 +242,32 @@ public final class Violations {
     columns.addAll(query.values);
     database.forEachRow(
         Text.format("SELECT %s %s ORDER BY %s LIMIT ?", String.join(",", columns), clauses, order),
-        row ->
-            consumer.accept(
-                new Violation(
-                    query.kind,
-                    query.tableName,
-                    query.constraint,
-                    readValues(row, 0, keyCount),
-                    readValues(row, keyCount, columns.size()))),
+        row -> consumer.accept(readViolation(query, row)),
         maxCount);
   }
 
   List<Query> createReplicatedQueries() {
+    return catalog.getLiveTables().stream()
+        .flatMap(table -> createTableQueries(table).stream())
+        .toList();
+  }
+
+  private List<Query> createTableQueries(Table table) {
     List<Query> queries = new ArrayList<>();
-    for (Table table : catalog.getLiveTables()) {
-      CapturedTable captured = CapturedTable.load(database, table);
-      UniqueIndex.loadAll(database, captured)
-          .forEach(index -> queries.add(createUniqueQuery(index)));
-      queries.addAll(createForeignKeyQueries(table.getName(), captured.getKeyValues("t")));
-      for (Constraint check : captured.definition().getConstraints(Constraint.Kind.CHECK)) {
-        String expression = SqlText.getSource(captured.definition().sql(), check.operand());
-        if (!expression.equals(AssignedKeys.IS_NOT_MARKER)) {
-          queries.add(createCheckQuery(captured, check, expression));
-        }
+    CapturedTable captured = CapturedTable.load(database, table);
+    UniqueIndex.loadAll(database, captured).forEach(index -> queries.add(createUniqueQuery(index)));
+    queries.addAll(createForeignKeyQueries(table.getName(), captured.getKeyValues("t")));
+    for (Constraint check : captured.definition().getConstraints(Constraint.Kind.CHECK)) {
+      String expression = SqlText.getSource(captured.definition().sql(), check.operand());
+      if (!expression.equals(AssignedKeys.IS_NOT_MARKER)) {
+        queries.add(createCheckQuery(captured, check, expression));
       }
     }
     return queries;
   }
 
   private List<Query> createQueries() {
-    List<Query> queries = createReplicatedQueries();
+    List<Query> queries = new ArrayList<>(createReplicatedQueries());
     // A merge runs no ON DELETE action, so it can also leave rows of the site's own tables behind.
     for (String name : listLocalChildTables()) {
       List<String> key =
@@ -242,27 +302,16 @@ public final class Violations {
         .toList();
   }
 
-  /** Finds the duplicated values in one pass over the index, and then their rows. */
   private static Query createUniqueQuery(UniqueIndex index) {
-    List<String> terms = index.getTerms("t");
-    List<String> groupTerms = index.getTerms("member");
-    List<String> aliasedTerms = new ArrayList<>();
-    List<String> conditions = new ArrayList<>(List.of(index.getPredicate("t")));
-    for (int position = 0; position < terms.size(); position++) {
-      aliasedTerms.add(groupTerms.get(position) + " AS term" + position);
-      conditions.add(terms.get(position) + " = clash.term" + position);
-    }
-    String clauses =
-        Text.format(
-            """
-        FROM (SELECT %1$s FROM %2$s AS member WHERE %3$s GROUP BY %4$s HAVING count(*) > 1) AS clash
-        CROSS JOIN %2$s AS t WHERE %5$s""",
-            String.join(",", aliasedTerms),
-            index.table().getQuotedName(),
-            index.getPredicate("member"),
-            String.join(",", groupTerms),
-            String.join(" AND ", conditions));
-    return new Query(Kind.UNIQUE, index.table(), index.getDescription(), terms, clauses, clauses);
+    String clauses = index.formatDuplicateClauses();
+    return new Query(
+        Kind.UNIQUE,
+        index.table(),
+        index.getDescription(),
+        index.getTerms("t"),
+        clauses,
+        clauses,
+        index.formatRowDuplicateClauses());
   }
 
   private List<ForeignKeyColumn> readForeignKeyColumns(String tableName) {
@@ -310,7 +359,8 @@ public final class Violations {
     String clauses =
         Text.format(
             "FROM %s AS t WHERE %s", quoteIdentifier(tableName), String.join(" AND ", conditions));
-    return new Query(Kind.FOREIGN_KEY, tableName, key, description, values, clauses, clauses);
+    return new Query(
+        Kind.FOREIGN_KEY, tableName, key, description, values, clauses, clauses, clauses);
   }
 
   private Collation findParentCollation(ForeignKeyColumn column) {
@@ -339,7 +389,13 @@ public final class Violations {
                     Text.format("CASE WHEN %s THEN 1 WHEN %s THEN 1 END", failure, condition))
             .orElse(condition);
     return new Query(
-        Kind.CHECK, table, expression, values, prefix + condition, prefix + guardedCondition);
+        Kind.CHECK,
+        table,
+        expression,
+        values,
+        prefix + condition,
+        prefix + guardedCondition,
+        prefix + condition);
   }
 
   private static List<Value> readValues(Statement row, int startColumn, int endColumn) {

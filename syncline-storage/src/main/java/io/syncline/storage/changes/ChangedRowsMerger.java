@@ -7,10 +7,10 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.DroppedValues;
-import io.syncline.storage.row.Horizon;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -97,7 +97,7 @@ public final class ChangedRowsMerger implements AutoCloseable {
     if (!isChecked) {
       copy.getSnapshotLoader().checkJoin(internalTablesFile);
       // Whole row states need no collected clock. The load applies the replica's horizon again.
-      copy.runWithoutFsync(() -> Horizon.NONE.storeHorizon(copy.getDatabase()));
+      copy.runWithoutFsync(() -> GarbageCollectionHorizon.NONE.storeHorizon(copy.getDatabase()));
       isChecked = true;
     }
     long rowCount = copy.mergeBatches(parts, Map.of()).getAppliedEditCount();

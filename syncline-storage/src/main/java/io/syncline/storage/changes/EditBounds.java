@@ -4,17 +4,18 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.Envelope;
+import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.sqlite.Database;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * their arrival, so a late one lowers only its own author's bound.
  */
 public record EditBounds(Map<Integer, Long> minClocksBySiteId) {
-  private static final int MAX_HEADER_BYTES = 256;
 
   /** Copies {@code minClocksBySiteId}. */
   public EditBounds {
@@ -37,16 +37,18 @@ public record EditBounds(Map<Integer, Long> minClocksBySiteId) {
    */
   public static EditBounds ofHeldBatches(Database replica) {
     EditBounds bounds = new EditBounds(Map.of());
-    new HeldBatches(replica).forEachBatch(batch -> bounds.addBatch(batch.getEncoded()));
+    new QuarantinedBatchStore(replica).forEachBatch(batch -> bounds.addBatch(batch.getEncoded()));
     return bounds;
   }
 
   /**
-   * Adds the batches after {@code start}. Fails if {@code log} lacks one that {@code snapshotFile}
-   * has.
+   * Adds the batches after {@code startOffsets}. Fails if {@code log} lacks one that {@code
+   * snapshotFile} has.
    */
-  public void addLoggedBatches(StreamLog log, VersionVector start, Path snapshotFile) {
+  public void addLoggedBatches(StreamLog log, Map<Long, Long> startOffsets, Path snapshotFile) {
     VersionVector heads = log.getHeads();
+    VersionVector start = new VersionVector();
+    start.setOffsets(startOffsets, heads);
     BatchCursor cursor = log.getReader().openBatchCursor(start.listMissing(heads));
     for (LoggedBatch batch = cursor.readNextBatch();
         batch != null;
@@ -76,11 +78,13 @@ public record EditBounds(Map<Integer, Long> minClocksBySiteId) {
   }
 
   public void addBatch(ByteSource encoded) {
-    BatchHeader header =
-        BatchHeader.read(
-            new ByteReader(encoded.read(0, (int) Math.min(encoded.getSize(), MAX_HEADER_BYTES))));
+    BatchHeader header = BatchHeader.read(new ByteReader(BatchHeader.readPrefix(encoded)));
     if (header.editCount() == 0) {
-      header = Envelope.decode(Batch.decode(encoded)).batch().header();
+      Batch carrier = Batch.decode(encoded);
+      if (MissedWriteNotice.isNotice(carrier)) {
+        return;
+      }
+      header = Envelope.decode(carrier).batch().header();
     }
     minClocksBySiteId.merge(header.siteId(), header.minClock(), Math::min);
   }

@@ -2,9 +2,12 @@ package io.syncline.storage.collection;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchBuilder;
+import io.syncline.core.batch.PartitionGroup;
+import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.partition.Partitions;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowDeriver;
@@ -14,11 +17,13 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.MissingWriteDetector;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.integrity.RowStateReader;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,7 +53,7 @@ public final class BatchReconstruction {
 
   private record OpenBatch(BatchBuilder builder, ByteWriter body) {}
 
-  private record BatchKey(int siteId, int schemaVersion) {}
+  private record BatchKey(int siteId, int schemaVersion, int partitionId) {}
 
   /** {@code selector} returns, for a row clock, which of its writes to encode. */
   public BatchReconstruction(
@@ -61,6 +66,30 @@ public final class BatchReconstruction {
     this.schema = schema;
     this.consumer = consumer;
     catalog = schema.getCatalog();
+  }
+
+  /**
+   * Encodes the writes of the site of {@code source} up to {@code maxClock} that {@code target} has
+   * not merged. Call it on a read snapshot of {@code source}.
+   */
+  public static void encodeOwnWrites(
+      ReplicaSchema source, ReplicaSchema target, long maxClock, Consumer<Batch> consumer) {
+    MissingWriteDetector missingWrites =
+        new MissingWriteDetector(target.getDatabase(), target.getCatalog());
+    long appliedClock = new AppliedBatches(target.getDatabase()).getMaxClock(source.getSiteId());
+    new BatchReconstruction(
+            source.getDatabase(),
+            source,
+            (table, row) -> {
+              List<Timestamp> missingTimes =
+                  listWriteTimes(missingWrites.selectMissingWrites(table.getId(), row));
+              return time ->
+                  time.siteId() == source.getSiteId()
+                      && time.clock() <= maxClock
+                      && (time.clock() > appliedClock || missingTimes.contains(time));
+            },
+            consumer)
+        .encodeBatches();
   }
 
   public void encodeBatches() {
@@ -93,16 +122,17 @@ public final class BatchReconstruction {
     RowState row = states.readState(table, clock.key());
     Map<BatchKey, RowState> edits = new LinkedHashMap<>();
     Timestamp insertTime = row.insertTime();
+    int partitionId = Partitions.computeId(table, row.key());
     int version = catalog.getVersion();
     if (insertTime != null && row.isVisible() && selectedTimes.contains(insertTime)) {
       version = findInsertVersion(table, row, insertTime);
       RowState insert = reconstructInsert(table, row, insertTime, version);
-      edits.put(new BatchKey(insertTime.siteId(), version), insert);
+      edits.put(new BatchKey(insertTime.siteId(), version, partitionId), insert);
     }
     Timestamp deleteTime = row.deleteTime();
     if (deleteTime != null && selectedTimes.contains(deleteTime)) {
       edits.merge(
-          new BatchKey(deleteTime.siteId(), version),
+          new BatchKey(deleteTime.siteId(), version, partitionId),
           RowState.ofDelete(row.key(), deleteTime),
           RowState::join);
     }
@@ -114,7 +144,7 @@ public final class BatchReconstruction {
                 ? version
                 : Math.min(catalog.getVersion(), column.droppedVersion() - 1);
         edits.merge(
-            new BatchKey(cell.timestamp().siteId(), cellVersion),
+            new BatchKey(cell.timestamp().siteId(), cellVersion, partitionId),
             RowState.ofUpdate(
                 row.key(), List.of(new Cell(cell.columnId(), cell.timestamp(), cell.value()))),
             RowState::join);
@@ -194,7 +224,12 @@ public final class BatchReconstruction {
 
   private OpenBatch openBatch(BatchKey key) {
     ByteWriter body = new ByteWriter();
-    return new OpenBatch(new BatchBuilder(catalog, key.schemaVersion(), body::writeBytes), body);
+    BatchBuilder builder = new BatchBuilder(catalog, key.schemaVersion(), body::writeBytes);
+    if (catalog.isPartitioned()) {
+      builder.setSegmentLink(SegmentLink.DETACHED);
+      builder.setGroup(new PartitionGroup(key.partitionId, key.partitionId, List.of(), List.of()));
+    }
+    return new OpenBatch(builder, body);
   }
 
   private void flushBatches() {

@@ -7,7 +7,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * lower bound with site id 0 instead. The pending write beats that bound when it arrives.
  */
 final class ClockRestorer {
-  private final Horizon horizon;
+  private final GarbageCollectionHorizon horizon;
   private final Map<Integer, Long> appliedClocks;
   private final Set<Delete> heldDeletes;
   private final int maxCollectedVersion;
@@ -43,7 +43,7 @@ final class ClockRestorer {
    * @param maxCollectedVersion the greatest schema version that a collected write can have
    */
   ClockRestorer(
-      Horizon horizon,
+      GarbageCollectionHorizon horizon,
       Map<Integer, Long> appliedClocks,
       Set<Delete> heldDeletes,
       int maxCollectedVersion) {
@@ -214,7 +214,7 @@ final class ClockRestorer {
     return time != null
         && time.clock() < horizon.clock()
         && (time.clock() <= appliedClocks.getOrDefault(time.siteId(), -1L)
-            || SnapshotRecovery.isRecoveryTime(time));
+            || time.isRecoveryTime());
   }
 
   private static boolean hasSameValue(@Nullable Cell local, Cell source) {

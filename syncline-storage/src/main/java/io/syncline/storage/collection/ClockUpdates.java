@@ -2,8 +2,8 @@ package io.syncline.storage.collection;
 
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.Database;
 import java.util.Map;
 import java.util.TreeMap;
 

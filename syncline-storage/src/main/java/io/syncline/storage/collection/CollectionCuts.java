@@ -3,21 +3,24 @@ package io.syncline.storage.collection;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.partition.Subscription;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.row.Horizon;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.UpgradeStep;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
  * Tracks the site's <em>cut</em>: an applied vector that covers every applied batch that its {@link
- * Horizon} excludes. Only a replica that has applied the cut can supply what the site has
- * collected.
+ * GarbageCollectionHorizon} excludes. Only a replica that has applied the cut can supply what the
+ * site has collected.
  *
  * <p>The applied vector itself would do, but few snapshots cover it. So each advance of the horizon
  * also starts to track the cut of the present, which a later horizon takes over.
@@ -29,10 +32,23 @@ public final class CollectionCuts {
   private static final String MIN_APPLIED_VERSION = "min_applied_version";
   private static final String GENERATION = "collection_generation";
 
+  /** Release 0.3.0 needs every stream in a stored cut. */
+  public static final UpgradeStep UPGRADE =
+      new UpgradeStep() {
+        @Override
+        public void upgradeDatabase(Database database) {}
+
+        @Override
+        public void downgradeSnapshot(Database snapshot) {
+          CollectionCuts cuts = new CollectionCuts(snapshot);
+          cuts.storeCheckpoints(cuts.readCheckpoints(), cut -> cut);
+        }
+      };
+
   private final Database database;
   private final Metadata metadata;
 
-  private record Checkpoint(Horizon horizon, VersionVector cut) {}
+  private record Checkpoint(GarbageCollectionHorizon horizon, VersionVector cut) {}
 
   public CollectionCuts(Database database) {
     this.database = database;
@@ -41,12 +57,12 @@ public final class CollectionCuts {
 
   /** Call in the transaction that merges {@code batches}. It seldom writes. */
   public void recordApplied(List<Batch> batches) {
-    recordApplied(Horizon.ofBatches(batches));
+    recordApplied(GarbageCollectionHorizon.ofBatches(batches));
   }
 
   /** Records that edits as old as {@code oldest} were merged. */
-  void recordApplied(Horizon oldest) {
-    Horizon minApplied = readMinApplied();
+  void recordApplied(GarbageCollectionHorizon oldest) {
+    GarbageCollectionHorizon minApplied = readMinApplied();
     if (minApplied.exceedsHorizon(oldest)) {
       storeMinApplied(minApplied.limitTo(oldest));
     }
@@ -59,18 +75,18 @@ public final class CollectionCuts {
 
   /** Returns whether {@code site} has merged every edit of this file that its horizon excludes. */
   public boolean isCutMergedBy(Database site) {
-    Horizon horizon = Horizon.readHorizon(site);
+    GarbageCollectionHorizon horizon = GarbageCollectionHorizon.readHorizon(site);
     return new CollectionCuts(site).readAppliedVector().covers(readCut(horizon))
-        && new HeldBatches(site)
+        && new QuarantinedBatchStore(site)
             .listFirstBatches().stream()
                 .noneMatch(batch -> batch.header().minClock() < horizon.clock());
   }
 
-  VersionVector readCut() {
-    return readCut(Horizon.readHorizon(database));
+  public VersionVector readCut() {
+    return readCut(GarbageCollectionHorizon.readHorizon(database));
   }
 
-  private VersionVector readCut(Horizon horizon) {
+  private VersionVector readCut(GarbageCollectionHorizon horizon) {
     return horizon.clock() == 0
         ? new VersionVector()
         : readCheckpoints().stream()
@@ -82,7 +98,7 @@ public final class CollectionCuts {
 
   /** Fixes the cut after a merge of excluded batches. Until then it follows the applied vector. */
   void settleCut() {
-    if (Horizon.readHorizon(database).exceedsHorizon(readMinApplied())) {
+    if (GarbageCollectionHorizon.readHorizon(database).exceedsHorizon(readMinApplied())) {
       database.runInTransaction(() -> storeCheckpoints(readCheckpoints()));
     }
   }
@@ -93,7 +109,7 @@ public final class CollectionCuts {
    * @param limit at least {@code horizon}; the applied vector covers the local edits that it
    *     excludes
    */
-  void moveHorizon(Horizon horizon, Horizon limit) {
+  void moveHorizon(GarbageCollectionHorizon horizon, GarbageCollectionHorizon limit) {
     List<Checkpoint> checkpoints = readCheckpoints();
     checkpoints.removeIf(
         checkpoint ->
@@ -105,16 +121,25 @@ public final class CollectionCuts {
       removeDensestCheckpoint(checkpoints);
     }
     storeCheckpoints(checkpoints);
-    if (!horizon.equals(Horizon.readHorizon(database))) {
+    if (!horizon.equals(GarbageCollectionHorizon.readHorizon(database))) {
       horizon.storeHorizon(database);
     }
     metadata.addToCounter(GENERATION, 1);
-    new HeldBatches(database).clearRestorations();
+    new QuarantinedBatchStore(database).clearRestorations();
+  }
+
+  /** Removes the streams outside {@code subscription} from the stored cuts of a snapshot. */
+  public void retainPartitions(Subscription subscription) {
+    List<Checkpoint> checkpoints = readCheckpoints();
+    checkpoints.replaceAll(
+        stored -> new Checkpoint(stored.horizon, stored.cut.restrictTo(subscription)));
+    storeCheckpoints(checkpoints);
   }
 
   /** Makes every other replica count as having what this one has collected. */
   void clearCut() {
-    storeCheckpoints(List.of(new Checkpoint(Horizon.MAXIMUM, new VersionVector())));
+    storeCheckpoints(
+        List.of(new Checkpoint(GarbageCollectionHorizon.MAXIMUM, new VersionVector())));
   }
 
   /** Call before the applied vector is lowered. */
@@ -151,12 +176,14 @@ public final class CollectionCuts {
                     row -> row.getBytes(0),
                     CHECKPOINTS)
                 .orElseGet(() -> new byte[0]));
-    Horizon minApplied = readMinApplied();
+    GarbageCollectionHorizon minApplied = readMinApplied();
     VersionVector applied = readAppliedVector();
     List<Checkpoint> checkpoints = new ArrayList<>();
     while (reader.hasRemaining()) {
       Checkpoint checkpoint =
-          new Checkpoint(HistoryCodec.readHorizon(reader), HistoryCodec.readVector(reader));
+          new Checkpoint(
+              HistoryCodec.readHorizon(reader),
+              addClosedStreams(HistoryCodec.readVector(reader), applied));
       if (checkpoint.horizon.exceedsHorizon(minApplied)) {
         checkpoint.cut.advanceTo(applied);
       }
@@ -165,25 +192,45 @@ public final class CollectionCuts {
     return checkpoints;
   }
 
+  /** A higher cut is valid too, so the closed streams that it omits get their applied offsets. */
+  private static VersionVector addClosedStreams(VersionVector stored, VersionVector applied) {
+    VersionVector cut = applied.selectOlderStreams(stored);
+    stored.listHeads().forEach(cut::setHead);
+    return cut;
+  }
+
+  /** Keeps the closed streams whose offset differs from the applied one. */
+  private static VersionVector omitClosedStreams(VersionVector cut, VersionVector applied) {
+    VersionVector stored = cut.selectNewestStreams();
+    applied.listChanges(cut).forEach(stored::setHead);
+    return stored;
+  }
+
   private void storeCheckpoints(List<Checkpoint> checkpoints) {
+    VersionVector applied = readAppliedVector();
+    storeCheckpoints(checkpoints, cut -> omitClosedStreams(cut, applied));
+  }
+
+  private void storeCheckpoints(
+      List<Checkpoint> checkpoints, UnaryOperator<VersionVector> streamSelector) {
     ByteWriter writer = new ByteWriter();
     for (Checkpoint checkpoint : checkpoints) {
       HistoryCodec.writeHorizon(checkpoint.horizon, writer);
-      HistoryCodec.writeVector(checkpoint.cut, writer);
+      HistoryCodec.writeVector(streamSelector.apply(checkpoint.cut), writer);
     }
     metadata.setValue(CHECKPOINTS, writer.toByteArray());
-    storeMinApplied(Horizon.MAXIMUM);
+    storeMinApplied(GarbageCollectionHorizon.MAXIMUM);
   }
 
   /**
    * Returns the greatest horizon that excludes nothing merged since the checkpoints were stored.
    */
-  private Horizon readMinApplied() {
-    return new Horizon(
+  private GarbageCollectionHorizon readMinApplied() {
+    return new GarbageCollectionHorizon(
         metadata.getLong(MIN_APPLIED_CLOCK), (int) metadata.getLong(MIN_APPLIED_VERSION));
   }
 
-  private void storeMinApplied(Horizon minApplied) {
+  private void storeMinApplied(GarbageCollectionHorizon minApplied) {
     metadata.setValue(MIN_APPLIED_CLOCK, minApplied.clock());
     metadata.setValue(MIN_APPLIED_VERSION, minApplied.schemaVersion());
   }

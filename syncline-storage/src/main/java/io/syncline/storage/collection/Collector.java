@@ -2,27 +2,29 @@ package io.syncline.storage.collection;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockStore;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
 /**
- * Moves a site's {@link Horizon}. The compaction of row clocks then deletes what precedes it. No
- * other site has to agree, and the age of the horizon affects only cost.
+ * Moves a site's {@link GarbageCollectionHorizon}. The compaction of row clocks then deletes what
+ * precedes it. No other site has to agree, and the age of the horizon affects only cost.
  */
 public final class Collector {
   /** A SQL expression for what has stopped the horizon, or NULL. */
@@ -51,9 +53,14 @@ public final class Collector {
   public enum SnapshotMode {
     /** A join in either direction. */
     JOIN,
-    /** A join that copies no table, because the site has the longer history. */
+    /**
+     * A join that copies no table, because the site has the longer history or further partitions.
+     */
     MERGE_ONLY,
-    /** One has collected the clocks of edits that the other may lack. */
+    /**
+     * One has collected the clocks of edits that the other may lack, or the snapshot has a further
+     * partition.
+     */
     REPLACE
   }
 
@@ -72,11 +79,12 @@ public final class Collector {
    */
   public void advanceIfDue(long nowMillis, long historyMillis, boolean isDevice) {
     cuts.settleCut();
-    if (new HeldBatches(database).hasUnfinishedRestoration()) {
+    if (new QuarantinedBatchStore(database).hasUnfinishedRestoration()) {
       return; // An advance would make it start again.
     }
     long periodMillis = historyMillis / ADVANCES_PER_HISTORY;
-    long nextClock = Horizon.readHorizon(database).clock() + Timestamp.toClock(periodMillis);
+    long nextClock =
+        GarbageCollectionHorizon.readHorizon(database).clock() + Timestamp.toClock(periodMillis);
     if (Math.abs(nowMillis - metadata.getLong(ADVANCE_MILLIS)) >= periodMillis
         || historyMillis != metadata.getLong(HISTORY_MILLIS)
         || (nowMillis - historyMillis >= Timestamp.toEpochMillis(nextClock)
@@ -96,7 +104,7 @@ public final class Collector {
       database.runInTransaction(
           () -> {
             metadata.setValue(CHECKPOINT_MILLIS, nowMillis);
-            Horizon current = Horizon.readHorizon(database);
+            GarbageCollectionHorizon current = GarbageCollectionHorizon.readHorizon(database);
             moveHorizon(current, findLimit(database).raiseTo(current));
           });
     }
@@ -105,9 +113,9 @@ public final class Collector {
   /**
    * Moves the horizon as near to {@code target} as the site allows, in the caller's transaction.
    */
-  public void advanceHorizon(Horizon target) {
-    Horizon current = Horizon.readHorizon(database);
-    Horizon limit = findLimit(database).raiseTo(current);
+  public void advanceHorizon(GarbageCollectionHorizon target) {
+    GarbageCollectionHorizon current = GarbageCollectionHorizon.readHorizon(database);
+    GarbageCollectionHorizon limit = findLimit(database).raiseTo(current);
     String obstacle = "";
     if (schema.getVersion() < schema.getLatestVersion()) {
       // Depots keep no clocks for the columns and tables that later versions drop.
@@ -124,20 +132,35 @@ public final class Collector {
   }
 
   /**
+   * Moves the horizon of a snapshot, which has no unsent edits, to {@code target} or the present.
+   */
+  public void advanceSnapshotHorizon(GarbageCollectionHorizon target) {
+    GarbageCollectionHorizon current = GarbageCollectionHorizon.readHorizon(database);
+    GarbageCollectionHorizon limit = findLimit(database).raiseTo(current);
+    moveHorizon(target.limitTo(limit).raiseTo(current), limit);
+  }
+
+  /**
    * Moves the horizon past every merged write that precedes the unsent edits, even on a site that
    * stays below the latest schema version. Call it in a transaction, before row clocks are
    * discarded.
+   *
+   * @return the new horizon, before it is rounded down to a millisecond
    */
-  public void advanceHorizonToLimit() {
-    Horizon limit = findLimit(database).raiseTo(Horizon.readHorizon(database));
+  public GarbageCollectionHorizon advanceHorizonToLimit() {
+    GarbageCollectionHorizon limit =
+        findLimit(database).raiseTo(GarbageCollectionHorizon.readHorizon(database));
     moveHorizon(limit, limit);
+    return limit;
   }
 
   /** Rounds down to a millisecond, by which a {@code ReplacedTime} is recognized as a horizon. */
-  private void moveHorizon(Horizon horizon, Horizon limit) {
+  private void moveHorizon(GarbageCollectionHorizon horizon, GarbageCollectionHorizon limit) {
     long horizonClock = horizon.clock() & ~Timestamp.MAX_COUNTER;
     cuts.moveHorizon(
-        horizonClock == 0 ? Horizon.NONE : new Horizon(horizonClock, horizon.schemaVersion()),
+        horizonClock == 0
+            ? GarbageCollectionHorizon.NONE
+            : new GarbageCollectionHorizon(horizonClock, horizon.schemaVersion()),
         limit);
     if (horizonClock > metadata.getLong(MAX_CLOCK)) {
       outbox.recordReceivedClock(horizonClock - 1);
@@ -160,31 +183,20 @@ public final class Collector {
     }
   }
 
-  /**
-   * If batches await collected clocks that no site has, lets those rows count as unedited from now
-   * on, so that late edits win. Returns the number of edits that can now apply.
-   */
-  public long releaseLateBatches() {
-    return database.callInTransaction(
-        () -> {
-          long editCount = new HeldBatches(database).countEditsAwaitingHistory(schema.getVersion());
-          if (editCount > 0) { // The least horizon that keeps the cut, which snapshots still need.
-            moveHorizon(new Horizon(Timestamp.toClock(1), 0), Horizon.readHorizon(database));
-          }
-          return editCount;
-        });
-  }
-
   /** Call it in the transaction that loads {@code snapshot}, before any change. */
   public SnapshotMode chooseSnapshotMode(Database snapshot) {
     HistorySource site = HistorySource.readSource(database);
     HistorySource source = HistorySource.readSource(snapshot);
-    if (!source.coversCut(database)
+    Subscription subscription = new PartitionStore(database).getSubscription();
+    Subscription snapshotSubscription = new PartitionStore(snapshot).getSubscription();
+    if (!subscription.covers(snapshotSubscription)
+        || !source.coversCut(database, snapshotSubscription)
         || !site.coversCut(snapshot)
         || site.horizon().exceedsHorizon(findUnsentLimit(snapshot))) {
       return SnapshotMode.REPLACE;
     }
     return source.horizon().exceedsHorizon(site.horizon())
+            || !snapshotSubscription.covers(subscription)
         ? SnapshotMode.MERGE_ONLY
         : SnapshotMode.JOIN;
   }
@@ -194,7 +206,7 @@ public final class Collector {
    * horizon where it can, so that a site that was absent copies only the clocks that it keeps.
    */
   public void prepareJoin(Database snapshot) {
-    Horizon horizon = Horizon.readHorizon(database);
+    GarbageCollectionHorizon horizon = GarbageCollectionHorizon.readHorizon(database);
     HistorySource source = HistorySource.readSource(snapshot);
     if (source.applied().covers(new VersionVector(new AppliedBatches(database).getVector()))
         && source.schemaVersion() == schema.getLatestVersion()) {
@@ -206,7 +218,7 @@ public final class Collector {
       horizon =
           horizon.raiseTo(
               computeSnapshotTarget(snapshot)
-                  .limitTo(new Horizon(heldClock, source.schemaVersion())));
+                  .limitTo(new GarbageCollectionHorizon(heldClock, source.schemaVersion())));
     }
     recordSnapshot(horizon);
   }
@@ -217,24 +229,34 @@ public final class Collector {
    * are to be merged again.
    */
   public void prepareReplacement(Database snapshot, List<Batch> ownBatches) {
-    Horizon collected = Horizon.readHorizon(snapshot);
-    Horizon limit = Horizon.ofBatches(ownBatches);
+    GarbageCollectionHorizon collected = GarbageCollectionHorizon.readHorizon(snapshot);
+    Subscription subscription = new PartitionStore(snapshot).getSubscription();
+    GarbageCollectionHorizon limit =
+        GarbageCollectionHorizon.ofBatches(
+            ownBatches.stream()
+                .filter(batch -> subscription.contains(batch.header().getPartitionId()))
+                .toList());
     if (collected.exceedsHorizon(limit)) {
       throw new StaleSnapshotException();
     }
     cuts.clearCheckpoints();
+    if (schema.getVersion() < schema.getLatestVersion()) {
+      limit =
+          limit.limitTo(GarbageCollectionHorizon.readHorizon(database)); // As in advanceHorizon.
+    }
+
     recordSnapshot(computeSnapshotTarget(snapshot).limitTo(limit).raiseTo(collected));
   }
 
-  private void recordSnapshot(Horizon horizon) {
+  private void recordSnapshot(GarbageCollectionHorizon horizon) {
     moveHorizon(horizon, horizon);
-    cuts.recordApplied(Horizon.NONE);
+    cuts.recordApplied(GarbageCollectionHorizon.NONE);
   }
 
-  private Horizon computeSnapshotTarget(Database snapshot) {
+  private GarbageCollectionHorizon computeSnapshotTarget(Database snapshot) {
     long historyMillis = metadata.getLong(HISTORY_MILLIS);
     return historyMillis == 0
-        ? Horizon.NONE
+        ? GarbageCollectionHorizon.NONE
         : computeTarget(clock.getEpochMillis(), historyMillis).limitTo(findLimit(snapshot));
   }
 
@@ -242,7 +264,7 @@ public final class Collector {
    * Returns the time {@code historyMillis} before {@code nowMillis}, with the version that was then
    * current.
    */
-  private Horizon computeTarget(long nowMillis, long historyMillis) {
+  private GarbageCollectionHorizon computeTarget(long nowMillis, long historyMillis) {
     long targetMillis = nowMillis - historyMillis;
     int version = schema.getVersion();
     while (version > 0
@@ -250,26 +272,32 @@ public final class Collector {
             > targetMillis) {
       version--;
     }
-    return version == 0 ? Horizon.NONE : new Horizon(Timestamp.toClock(targetMillis), version);
+    return version == 0
+        ? GarbageCollectionHorizon.NONE
+        : new GarbageCollectionHorizon(Timestamp.toClock(targetMillis), version);
   }
 
   /**
    * Returns the greatest horizon that excludes no present or future local edit which {@code source}
    * lacks.
    */
-  private Horizon findLimit(Database source) {
+  private GarbageCollectionHorizon findLimit(Database source) {
     long maxClock =
         Math.min(
             new Metadata(source).getLong(MAX_CLOCK) | Timestamp.MAX_COUNTER,
             Timestamp.toClock(clock.getEpochMillis()));
-    return findUnsentLimit(source).limitTo(new Horizon(maxClock + 1, schema.getVersion()));
+    return findUnsentLimit(source)
+        .limitTo(new GarbageCollectionHorizon(maxClock + 1, schema.getVersion()));
   }
 
-  private Horizon findUnsentLimit(Database source) {
-    Horizon limit =
-        Horizon.ofBatches(
+  private GarbageCollectionHorizon findUnsentLimit(Database source) {
+    Subscription subscription = new PartitionStore(source).getSubscription();
+    GarbageCollectionHorizon limit =
+        GarbageCollectionHorizon.ofBatches(
             new SealedBatches(database)
-                .listMissing(new AppliedBatches(source).getVector(), 0, Integer.MAX_VALUE));
+                .listMissing(new AppliedBatches(source).getVector(), 0, Integer.MAX_VALUE).stream()
+                    .filter(batch -> subscription.contains(batch.header().getPartitionId()))
+                    .toList());
     if (outbox.isEmpty()) {
       return limit;
     }
@@ -278,7 +306,7 @@ public final class Collector {
         database
             .queryFirst(
                 "SELECT clock + 1, schema_version FROM _syncline_commit_point ORDER BY sequence",
-                row -> new Horizon(row.getLong(0), row.getInt(1)))
+                row -> new GarbageCollectionHorizon(row.getLong(0), row.getInt(1)))
             .orElseThrow());
   }
 }

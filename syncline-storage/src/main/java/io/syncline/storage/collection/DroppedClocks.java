@@ -36,8 +36,10 @@ record DroppedClocks(Table table, List<Column> columns) {
    *
    * @param columnIds the columns that the change writes; bit 0 stands for an INSERT or a DELETE
    * @param minClock a lower bound of the clocks of the change
+   * @param maxCollectedVersion the greatest schema version that a collected write can have
    */
-  boolean affectsChange(RowState local, RowState source, BitSet columnIds, long minClock) {
+  boolean affectsChange(
+      RowState local, RowState source, BitSet columnIds, long minClock, int maxCollectedVersion) {
     if (!local.isVisible() && (source.deleteTime() == null || !source.isVisible())) {
       return false; // The row is new, or stays deleted.
     }
@@ -47,7 +49,23 @@ record DroppedClocks(Table table, List<Column> columns) {
                 .anyMatch(time -> time != null && time.clock() >= minClock);
     return columns.stream()
         .filter(column -> maySurviveDelete || columnIds.get(column.id()))
-        .anyMatch(column -> !hasWrite(local, column));
+        .anyMatch(
+            column -> column.addedVersion() <= maxCollectedVersion && !hasWrite(local, column));
+  }
+
+  /**
+   * Returns whether the deleted row {@code local} can have a collected write of one of {@code
+   * columnIds}, which the source has dropped. None follows a DELETE after {@code
+   * maxCollectedClock}.
+   */
+  boolean canHideWrite(
+      RowState local, BitSet columnIds, long maxCollectedClock, int maxCollectedVersion) {
+    Timestamp deleteTime = local.deleteTime();
+    return (deleteTime == null || deleteTime.clock() <= maxCollectedClock)
+        && columns.stream()
+            .anyMatch(
+                column ->
+                    columnIds.get(column.id()) && column.addedVersion() <= maxCollectedVersion);
   }
 
   /**

@@ -13,19 +13,21 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.batch.HeldForkBatches;
+import io.syncline.storage.batch.QuarantinedBatchStore;
+import io.syncline.storage.batch.RevivingInserts;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.DroppedInputs;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockRecords;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,7 +61,7 @@ public final class HistoryRestoration {
   private final Database database;
   private final ReplicaSchema schema;
   private final Outbox outbox;
-  private final HeldBatches held;
+  private final QuarantinedBatchStore held;
   private final CollectionCuts cuts;
   private final Deque<Batch> unreadBatches = new ArrayDeque<>();
   private final Deque<UnreadChunk> unreadChunks = new ArrayDeque<>();
@@ -77,6 +79,9 @@ public final class HistoryRestoration {
    */
   private final Map<RowReference, byte[]> undecidedRecords = new HashMap<>();
 
+  /** The rows that were last queried without the columns of transforms. */
+  private final Set<RowReference> untransformedRows = new HashSet<>();
+
   /** For each row that lacks a write of the source, the vector that covers that write. */
   private final Map<RowReference, VersionVector> awaitedVectors = new HashMap<>();
 
@@ -93,6 +98,7 @@ public final class HistoryRestoration {
   /** Null until the source has described itself in a reply. */
   private @Nullable Selection selection;
 
+  private RevivingInserts inserts;
   private boolean isPassFinished;
 
   /** What a reply has achieved. */
@@ -109,7 +115,13 @@ public final class HistoryRestoration {
     /** The source lacks an edit that this site has collected, or either lacks a migration. */
     NOT_SYNCHRONIZED,
     /** The source has collected those clocks too. */
-    SOURCE_COLLECTED
+    SOURCE_COLLECTED,
+
+    /**
+     * Like {@link #SOURCE_COLLECTED}, but the source holds no late batch, so its rows have the
+     * result.
+     */
+    SOURCE_MERGED
   }
 
   /** The batches being restored, which stay valid while the other components do not change. */
@@ -118,12 +130,24 @@ public final class HistoryRestoration {
       long generation,
       int schemaVersion,
       int sourceVersion,
-      Horizon sourceHorizon) {}
+      GarbageCollectionHorizon sourceHorizon) {}
 
   private record UnreadChunk(Batch batch, Supplier<Chunk> loader) {}
 
-  /** The columns of one row that {@code batch} writes; bit 0 stands for all. */
-  private record RowWrite(Batch batch, BitSet columnIds) {
+  /**
+   * The columns of one row that {@code batch} writes; bit 0 stands for all.
+   *
+   * @param omittedIds the columns that the write omits as one of the {@link RevivingInserts}
+   */
+  private record RowWrite(Batch batch, BitSet columnIds, BitSet omittedIds) {
+    /** Returns whether the write can reveal a collected UPDATE of a deleted row. */
+    boolean canRevealWrite(RowState local, RowState source) {
+      return !omittedIds.isEmpty()
+          && !local.isVisible()
+          && source.deleteTime() != null
+          && omittedIds.stream().anyMatch(id -> local.findCell(id) == null);
+    }
+
     boolean writesColumn(int columnId) {
       return columnIds.get(0) || columnIds.get(columnId);
     }
@@ -138,6 +162,9 @@ public final class HistoryRestoration {
       if (batch.header().minClock() <= maxCollectedClock) {
         return ClockRestorer.listHidingWrites(
             table, local, source, columnId -> hasTransforms || writesColumn(columnId));
+      } else if (canRevealWrite(local, source)) {
+        return ClockRestorer.listHidingWrites(
+            table, local, source, columnId -> hasTransforms || omittedIds.get(columnId));
       } else if (!hasTransforms || (!local.isVisible() && source.deleteTime() == null)) {
         return new ArrayList<>();
       }
@@ -155,15 +182,15 @@ public final class HistoryRestoration {
     this.database = database;
     this.schema = schema;
     this.outbox = outbox;
-    held = new HeldBatches(database);
+    held = new QuarantinedBatchStore(database);
     cuts = new CollectionCuts(database);
+    inserts = new RevivingInserts(database, schema.getVersion());
   }
 
   /** Returns whether a held batch waits only for collected clocks. */
   public boolean isNeeded() {
     return !held.isEmpty()
-        && (isNeededByMigration()
-            || !held.listBatchesAwaitingHistory(schema.getVersion(), 1).isEmpty())
+        && (isNeededByMigration() || held.hasBatchAwaitingHistory(schema.getVersion()))
         && schema.findDrift().isEmpty();
   }
 
@@ -243,6 +270,7 @@ public final class HistoryRestoration {
             clearSelection();
           } else if (selection != null) {
             currentClocks.flushBlocks();
+
             records.keySet().forEach(remainingRows::remove);
             undecided.forEach(
                 (row, writes) ->
@@ -283,7 +311,7 @@ public final class HistoryRestoration {
   private List<Batch> listAwaitingBatches() {
     List<Batch> migrationBatches = listMigrationBatches();
     return migrationBatches.isEmpty()
-        ? held.listBatchesAwaitingHistory(schema.getVersion(), Integer.MAX_VALUE)
+        ? held.listBatchesAwaitingHistory(schema.getVersion())
         : migrationBatches;
   }
 
@@ -339,6 +367,7 @@ public final class HistoryRestoration {
                 source.horizon());
     Set<Integer> incompleteTableIds = findIncompleteTables(source.schemaVersion());
     Set<Hash> excludedHashes = new HashSet<>();
+    inserts = new RevivingInserts(database, schema.getVersion());
     for (Batch batch : listAwaitingBatches()) {
       if (current.batches.containsBatch(batch)) {
         continue;
@@ -346,17 +375,23 @@ public final class HistoryRestoration {
       if (source.horizon().excludesBatch(batch)
           || excludedHashes.contains(batch.header().predecessor())) {
         excludedHashes.add(batch.hash());
-      } else if (!incompleteTableIds.isEmpty()
-          && !isOfNextMigration(batch, schema.getCatalog())
-          && writesAnyRow(batch, row -> incompleteTableIds.contains(row.tableId()))) {
-        runInTransaction(() -> held.setRequiredVersion(batch.hash(), source.schemaVersion()));
+      } else if ((source.horizon().clock() > 0 && inserts.needsHistory(batch))
+          || (!incompleteTableIds.isEmpty()
+              && !isOfNextMigration(batch, schema.getCatalog())
+              && writesAnyRow(batch, row -> incompleteTableIds.contains(row.tableId())))) {
+        runInTransaction(
+            () ->
+                held.setRequiredVersion(
+                    batch.hash(), Math.max(source.schemaVersion(), schema.getVersion() + 1)));
       } else {
         current.batches.addBatch(batch);
         unreadBatches.add(batch);
       }
     }
     if (current.batches.getBatches().isEmpty()) {
-      return excludedHashes.isEmpty() ? Outcome.COMPLETE : Outcome.SOURCE_COLLECTED;
+      return excludedHashes.isEmpty()
+          ? Outcome.COMPLETE
+          : source.holdsLateBatch() ? Outcome.SOURCE_COLLECTED : Outcome.SOURCE_MERGED;
     }
     selection = current;
     isPassFinished = false;
@@ -394,7 +429,13 @@ public final class HistoryRestoration {
     BitSet columnIds = new BitSet();
     remainingRows
         .computeIfAbsent(new RowReference(tableId, change.key()), row -> new ArrayList<>())
-        .add(new RowWrite(batch, columnIds));
+        .add(
+            new RowWrite(
+                batch,
+                columnIds,
+                RevivingInserts.canReviveRow(change)
+                    ? inserts.findOmittedColumnIds(batch, tableId)
+                    : new BitSet()));
     columnIds.set(0, change.insertTime() != null || change.deleteTime() != null);
     change.cells().forEach(cell -> columnIds.set(cell.columnId()));
     if (change.deleteTime() != null) {
@@ -447,16 +488,50 @@ public final class HistoryRestoration {
       }
     }
     int maxByteCount = writer.getSize() + HistoryQuery.TARGET_BYTE_COUNT;
+    BitSet untransformedIndexes = new BitSet();
+    Set<Integer> reducedTableIds = findTablesWithDroppedInputs(catalog);
+    untransformedRows.retainAll(undecidedRecords.keySet());
     try (RowStateReader states = new RowStateReader(database)) {
       for (RowReference row : remainingRows.keySet()) {
         if (queriedRows.size() == HistoryQuery.MAX_ROW_COUNT || writer.getSize() >= maxByteCount) {
-          return;
+          break;
         }
         boolean isStored = states.containsRow(catalog.getTable(row.tableId()), row.key());
+        if (isStored && reducedTableIds.contains(row.tableId()) && !writesTransform(catalog, row)) {
+          untransformedIndexes.set(queriedRows.size());
+          untransformedRows.add(row);
+        } else if (untransformedRows.remove(row)) {
+          undecidedRecords.remove(row);
+        }
         queriedRows.put(row, isStored);
         HistoryQuery.appendRow(row, isStored, writer);
       }
     }
+    HistoryQuery.finishQuery(untransformedIndexes, writer);
+  }
+
+  /** This site fetches their dropped values only for the late writes that need them. */
+  private static Set<Integer> findTablesWithDroppedInputs(Catalog catalog) {
+    return catalog.getLiveTables().stream()
+        .filter(table -> !DroppedInputs.findColumnIds(table).isEmpty())
+        .map(Table::getId)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean writesTransform(Catalog catalog, RowReference row) {
+    Table sourceTable =
+        schema
+            .findMigration(Objects.requireNonNull(selection).sourceVersion)
+            .orElseThrow()
+            .getCatalog()
+            .getTable(row.tableId());
+    return Objects.requireNonNull(remainingRows.get(row)).stream()
+        .flatMapToInt(write -> write.columnIds.stream())
+        .anyMatch(
+            id ->
+                id == 0
+                    || HistoryQuery.isTransformed(sourceTable, id)
+                    || HistoryQuery.isTransformed(catalog.getTable(row.tableId()), id));
   }
 
   /**
@@ -467,6 +542,7 @@ public final class HistoryRestoration {
       Map<RowReference, byte[]> records, Map<RowReference, List<RowWrite>> undecided) {
     undecided.clear();
     undecidableHashes.clear();
+
     ClockUpdates updates = new ClockUpdates(database);
     discardStaleSelection();
     if (selection == null) {
@@ -475,12 +551,13 @@ public final class HistoryRestoration {
     Catalog catalog = schema.getCatalog();
 
     Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
+    int maxCollectedVersion = findMaxCollectedVersion();
     ClockRestorer restorer =
         new ClockRestorer(
-            Horizon.readHorizon(database),
+            GarbageCollectionHorizon.readHorizon(database),
             appliedClocks,
             heldDeletes.keySet(),
-            findMaxCollectedVersion());
+            maxCollectedVersion);
     LateBatches batches = selection.batches;
     Catalog sourceCatalog =
         schema.findMigration(selection.sourceVersion).orElseThrow().getCatalog();
@@ -489,7 +566,7 @@ public final class HistoryRestoration {
     HeldForkBatches forkBatches = new HeldForkBatches(database);
     Predicate<Timestamp> isMissing = createMissingTest(selection, forkBatches);
     // An applied write inside the horizon would still be in the row's clock.
-    long maxCollectedClock = Horizon.readHorizon(database).clock() - 1;
+    long maxCollectedClock = GarbageCollectionHorizon.readHorizon(database).clock() - 1;
     Predicate<Timestamp> isCollected =
         time ->
             time.clock()
@@ -516,7 +593,12 @@ public final class HistoryRestoration {
               long minClock = write.batch.header().minClock();
               if (minClock <= maxCollectedClock
                   && !isOfNextMigration(write.batch, catalog)
-                  && dropped.affectsChange(local, source, write.columnIds, minClock)) {
+                  && dropped.affectsChange(
+                      local, source, write.columnIds, minClock, maxCollectedVersion)) {
+                undecidableHashes.add(write.batch.hash());
+              } else if (write.canRevealWrite(local, source)
+                  && dropped.canHideWrite(
+                      local, write.omittedIds, maxCollectedClock, maxCollectedVersion)) {
                 undecidableHashes.add(write.batch.hash());
               }
             }
@@ -564,7 +646,7 @@ public final class HistoryRestoration {
    * Returns the horizon's schema version, or the last one published before its clock if greater.
    */
   private int findMaxCollectedVersion() {
-    Horizon horizon = Horizon.readHorizon(database);
+    GarbageCollectionHorizon horizon = GarbageCollectionHorizon.readHorizon(database);
     int version = schema.getVersion();
     while (version > horizon.schemaVersion()
         && schema.findMigration(version).orElseThrow().getHeader().createdAtMillis()

@@ -4,11 +4,12 @@ import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.partition.Subscription;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.batch.HeldBatches;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.row.Horizon;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,16 +21,24 @@ import java.util.Map;
  * @param heldHeads the first batch of each held chain, which {@code applied} also covers
  */
 record HistorySource(
-    Horizon horizon, int schemaVersion, VersionVector applied, List<HeldHead> heldHeads) {
+    GarbageCollectionHorizon horizon,
+    int schemaVersion,
+    VersionVector applied,
+    List<HeldHead> heldHeads) {
   record HeldHead(int siteId, long minClock, Hash hash) {}
 
   /** Call it on a read snapshot or in a transaction. */
   static HistorySource readSource(Database database) {
+    return readSource(database, Subscription.ALL);
+  }
+
+  /** Describes only the partitions of {@code subscription}. */
+  static HistorySource readSource(Database database, Subscription subscription) {
     return new HistorySource(
-        Horizon.readHorizon(database),
+        GarbageCollectionHorizon.readHorizon(database),
         (int) database.queryLong("SELECT max(version) FROM _syncline_migration WHERE is_applied"),
-        new VersionVector(new AppliedBatches(database).getVector()),
-        new HeldBatches(database)
+        new AppliedBatches(database).getVector().restrictTo(subscription),
+        new QuarantinedBatchStore(database)
             .listFirstBatches().stream()
                 .map(
                     batch ->
@@ -43,13 +52,18 @@ record HistorySource(
    * collected.
    */
   boolean coversCut(Database database) {
-    Horizon collected = Horizon.readHorizon(database);
+    return coversCut(database, Subscription.ALL);
+  }
+
+  /** Considers only the partitions of {@code subscription}. */
+  boolean coversCut(Database database, Subscription subscription) {
+    GarbageCollectionHorizon collected = GarbageCollectionHorizon.readHorizon(database);
     if (schemaVersion < collected.schemaVersion()
         || lacksResidualBatch(database, collected)
-        || !applied.covers(new CollectionCuts(database).readCut())) {
+        || !applied.covers(new CollectionCuts(database).readCut().restrictTo(subscription))) {
       return false;
     }
-    HeldBatches held = new HeldBatches(database);
+    QuarantinedBatchStore held = new QuarantinedBatchStore(database);
     List<HeldHead> heads =
         heldHeads.stream()
             .filter(head -> head.minClock < collected.clock() && !held.contains(head.hash))
@@ -60,8 +74,12 @@ record HistorySource(
         .allMatch(head -> head.minClock > maxClocks.getOrDefault(head.siteId, -1L));
   }
 
+  boolean holdsLateBatch() {
+    return heldHeads.stream().anyMatch(head -> head.minClock < horizon.clock());
+  }
+
   /** No vector covers a residual batch; the schema version does. */
-  private boolean lacksResidualBatch(Database database, Horizon collected) {
+  private boolean lacksResidualBatch(Database database, GarbageCollectionHorizon collected) {
     return database
         .queryList(
             "SELECT content FROM _syncline_migration WHERE is_applied AND version > ?",
@@ -85,7 +103,7 @@ record HistorySource(
   }
 
   static HistorySource decodeSource(ByteReader reader) {
-    Horizon horizon = HistoryCodec.readHorizon(reader);
+    GarbageCollectionHorizon horizon = HistoryCodec.readHorizon(reader);
     int schemaVersion = reader.readInt("schemaVersion");
     VersionVector applied = HistoryCodec.readVector(reader);
     List<HeldHead> heldHeads = new ArrayList<>();

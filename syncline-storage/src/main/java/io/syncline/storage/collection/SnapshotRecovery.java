@@ -7,6 +7,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.Delivery;
 import io.syncline.storage.batch.SealedBatches;
@@ -15,8 +16,7 @@ import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.row.Horizon;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -63,7 +63,8 @@ public final class SnapshotRecovery {
             .max()
             .orElse(Long.MAX_VALUE);
     return Math.min(
-        maxBatchClock | Timestamp.MAX_COUNTER, Horizon.readHorizon(snapshot).clock() - 1);
+        maxBatchClock | Timestamp.MAX_COUNTER,
+        GarbageCollectionHorizon.readHorizon(snapshot).clock() - 1);
   }
 
   /**
@@ -74,7 +75,7 @@ public final class SnapshotRecovery {
     try (Database snapshot = Database.createWithRollbackJournal(snapshotFile)) {
       database.callInSnapshot(
           () -> {
-            if (Horizon.readHorizon(snapshot).clock() > 0
+            if (GarbageCollectionHorizon.readHorizon(snapshot).clock() > 0
                 && !HistorySource.readSource(database).coversCut(snapshot)) {
               snapshot.runInTransaction(
                   new SnapshotRecovery(database, outbox, catalog, snapshot)::dateEdits);
@@ -92,13 +93,8 @@ public final class SnapshotRecovery {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
       return new AppliedBatches(snapshot)
           .selectUnapplied(new SealedBatches(database).listBatches(0, Integer.MAX_VALUE)).stream()
-              .anyMatch(Horizon.readHorizon(snapshot)::excludesBatch);
+              .anyMatch(GarbageCollectionHorizon.readHorizon(snapshot)::excludesBatch);
     }
-  }
-
-  /** Returns whether {@code time} can be one that this class has assigned. */
-  static boolean isRecoveryTime(Timestamp time) {
-    return time.siteId() == 0 && (time.clock() & Timestamp.MAX_COUNTER) == Timestamp.MAX_COUNTER;
   }
 
   private void dateEdits() {

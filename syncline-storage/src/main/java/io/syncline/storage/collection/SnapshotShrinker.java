@@ -2,11 +2,11 @@ package io.syncline.storage.collection;
 
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockStore;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ public final class SnapshotShrinker {
    */
   public static void shrinkSnapshot(Path file, int siteId, long historyMillis, Clock clock) {
     try (Database snapshot = Database.open(file, clock)) {
-      if (!ReplicaFormat.hasCurrentRevision(snapshot)) {
+      if (!ReplicaFormat.isCurrent(snapshot)) {
         return;
       }
       ReplicaSchema schema = new ReplicaSchema(snapshot, siteId, clock);
@@ -40,7 +40,7 @@ public final class SnapshotShrinker {
               Timestamp.toEpochMillis(new Metadata(snapshot).getLong(Collector.MAX_CLOCK)));
       new Collector(snapshot, schema, new Outbox(snapshot, siteId, clock), clock)
           .advanceIfDue(nowMillis, historyMillis, true);
-      if (Horizon.readHorizon(snapshot).clock() == 0) {
+      if (GarbageCollectionHorizon.readHorizon(snapshot).clock() == 0) {
         return;
       }
       snapshot.executeScript("PRAGMA journal_mode = DELETE");

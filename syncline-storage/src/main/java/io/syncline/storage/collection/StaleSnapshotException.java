@@ -1,6 +1,7 @@
 package io.syncline.storage.collection;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.Interval;
 
@@ -18,6 +19,14 @@ public final class StaleSnapshotException extends SynclineException {
         Text.format(
             "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; sync again with a depot that has migrated",
             snapshotVersion, siteVersion));
+  }
+
+  /** Takes a batch that the site has applied, and that the snapshot cannot apply yet. */
+  public StaleSnapshotException(BatchHeader held) {
+    super(
+        Text.format(
+            "the depot's snapshot would hide %d edits of siteId=%d that this site shows, because the depot cannot apply them yet; check that it reaches headquarters and has them in no quarantine, and sync again",
+            held.editCount(), held.siteId()));
   }
 
   /** Takes an interval that the site has applied, and that its log no longer has. */

@@ -8,18 +8,24 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -39,6 +45,9 @@ public final class ConcurrentDeletes {
   /** Per table. Every seal and merge reads the entries. */
   private static final int MAX_CANDIDATE_COUNT = 1_000;
 
+  /** Decoding every row clock of a table costs about as much as this many scans for one author. */
+  private static final int MAX_AUTHOR_SCAN_COUNT = 3;
+
   private static final String KEY_SQL =
       " WHERE (table_id, row_key, column_id, clock) = (-?1, ?2, -1, ?3)";
 
@@ -47,7 +56,18 @@ public final class ConcurrentDeletes {
 
   private record Candidate(int tableId, RowKey key, long clock, Timestamp otherTime, long value) {}
 
-  private record Group(int tableId, int otherSiteId) {}
+  /**
+   * The candidates of one table and one other site.
+   *
+   * @param ownClocks this site's DELETEs without a known INSERT
+   * @param otherClocks the other site's DELETEs without a known INSERT
+   */
+  private record Group(
+      List<Candidate> candidates,
+      long otherClock,
+      NavigableSet<Long> ownClocks,
+      NavigableSet<Long> otherClocks,
+      boolean isSearchDue) {}
 
   public ConcurrentDeletes(Database database, int siteId) {
     this.database = database;
@@ -89,13 +109,9 @@ public final class ConcurrentDeletes {
                   outbox.isEmpty() ? Timestamp.toClock(nowMillis) : 0);
           readCandidates()
               .forEach(
-                  (group, candidates) ->
-                      planUpdates(
-                          catalog.get().getTable(group.tableId),
-                          group.otherSiteId,
-                          candidates,
-                          sealedClock,
-                          updates));
+                  (tableId, candidates) ->
+                      searchTable(catalog.get().getTable(tableId), candidates)
+                          .forEach(group -> planUpdates(group, sealedClock, updates)));
           return true;
         });
     if (!updates.isEmpty()) {
@@ -103,7 +119,8 @@ public final class ConcurrentDeletes {
     }
   }
 
-  private Map<Group, List<Candidate>> readCandidates() {
+  /** Groups the entries by table id, and then by the other site's id. */
+  private Map<Integer, Map<Integer, List<Candidate>>> readCandidates() {
     return database
         .queryList(
             "SELECT -table_id, row_key, clock, winner_clock, winner_site_id, value FROM _syncline_conflict WHERE table_id < 0",
@@ -115,16 +132,46 @@ public final class ConcurrentDeletes {
                     new Timestamp(row.getLong(3), row.getInt(4)),
                     row.getLong(5)))
         .stream()
-        .collect(Collectors.groupingBy(item -> new Group(item.tableId, item.otherTime.siteId())));
+        .collect(
+            Collectors.groupingBy(
+                Candidate::tableId, Collectors.groupingBy(item -> item.otherTime.siteId())));
   }
 
-  /** This site has sealed all its edits up to {@code sealedClock}. */
-  private void planUpdates(
-      Table table,
-      int otherSiteId,
-      List<Candidate> candidates,
-      long sealedClock,
-      List<Runnable> updates) {
+  /** A snapshot can leave candidates of hundreds of sites, which share one scan. */
+  private Collection<Group> searchTable(
+      Table table, Map<Integer, List<Candidate>> candidatesBySiteId) {
+    Map<Integer, Group> groups = new HashMap<>();
+    candidatesBySiteId.forEach(
+        (otherSiteId, candidates) ->
+            groups.put(otherSiteId, createGroup(table, otherSiteId, candidates)));
+    Set<Integer> authorIds =
+        groups.keySet().stream()
+            .filter(authorId -> Objects.requireNonNull(groups.get(authorId)).isSearchDue)
+            .collect(Collectors.toSet());
+    Consumer<RowState> visitor =
+        row -> {
+          Timestamp time = findInsertTime(row);
+          if (time != null && authorIds.contains(time.siteId()) && row.hasAuthor(time.siteId())) {
+            removeReplacements(
+                row, time.siteId(), Objects.requireNonNull(groups.get(time.siteId())).otherClocks);
+          }
+        };
+    RowClocks clocks = new RowClocks(database);
+    if (authorIds.size() <= MAX_AUTHOR_SCAN_COUNT) {
+      authorIds.forEach(authorId -> clocks.forEachClockOfAuthor(table, authorId, visitor));
+    } else {
+      clocks.forEachClock(
+          table,
+          RowKey.MINIMUM,
+          row -> {
+            visitor.accept(row);
+            return true;
+          });
+    }
+    return groups.values();
+  }
+
+  private Group createGroup(Table table, int otherSiteId, List<Candidate> candidates) {
     long otherClock = new AppliedBatches(database).getMaxClock(otherSiteId);
     NavigableSet<Long> ownClocks = new TreeSet<>();
     candidates.stream()
@@ -140,16 +187,19 @@ public final class ConcurrentDeletes {
             !ownClocks.contains(candidate.clock) && candidate.value >>> FLAG_BITS != otherClock;
       }
     }
-    if (isSearchDue && !table.isDropped()) {
-      new RowClocks(database)
-          .forEachClockOfAuthor(
-              table, otherSiteId, row -> removeReplacements(row, otherSiteId, otherClocks));
-    }
-    for (Candidate candidate : candidates) {
-      boolean hasOwnInsert = !ownClocks.contains(candidate.clock);
-      boolean hasOtherInsert = !otherClocks.contains(candidate.otherTime.clock());
+    return new Group(
+        candidates, otherClock, ownClocks, otherClocks, isSearchDue && !table.isDropped());
+  }
+
+  /** This site has sealed all its edits up to {@code sealedClock}. */
+  private void planUpdates(Group group, long sealedClock, List<Runnable> updates) {
+    long otherClock = group.otherClock;
+    for (Candidate candidate : group.candidates) {
+      boolean hasOwnInsert = !group.ownClocks.contains(candidate.clock);
+      boolean hasOtherInsert = !group.otherClocks.contains(candidate.otherTime.clock());
       long searchedValue = otherClock << FLAG_BITS | HAS_OWN_INSERT;
       if (hasOwnInsert && hasOtherInsert) {
+        updates.add(() -> deleteIfListed(candidate));
         updates.add(
             createUpdate(
                 "UPDATE OR REPLACE _syncline_conflict SET table_id = ?1, kind = 'duplicate_rows', value = NULL",
@@ -162,6 +212,17 @@ public final class ConcurrentDeletes {
             createUpdate("UPDATE _syncline_conflict SET value = " + searchedValue, candidate));
       }
     }
+  }
+
+  /** Keeps the hint for {@code candidate} from replacing a conflict of the same DELETE. */
+  private void deleteIfListed(Candidate candidate) {
+    database.execute(
+        "DELETE FROM _syncline_conflict"
+            + KEY_SQL
+            + " AND EXISTS (SELECT 1 FROM _syncline_conflict WHERE (table_id, row_key, column_id, clock) = (?1, ?2, -1, ?3) AND kind != 'tracked')",
+        candidate.tableId,
+        candidate.key.getBytes(),
+        candidate.clock);
   }
 
   private Runnable createUpdate(String sql, Candidate candidate) {
@@ -182,7 +243,9 @@ public final class ConcurrentDeletes {
       long sequence = DeliveryTimes.findSequence(database, new Timestamp(clock, siteId));
       while (sequence != 0 && deleteClocks.contains(clock)) {
         List<Batch> next = sealed.listBatches(Math.max(readSequence, sequence - 1), 1);
-        if (next.isEmpty() || hasExpired(clock, next.get(0).header().minClock())) {
+        if (next.isEmpty()
+            || (next.get(0).header().isLastOfGroup()
+                && hasExpired(clock, next.get(0).header().minClock()))) {
           break;
         }
         readSequence = next.get(0).header().sequence();
@@ -200,10 +263,14 @@ public final class ConcurrentDeletes {
   /** Removes the {@code deleteClocks} that an INSERT of {@code row} by {@code authorId} follows. */
   private static void removeReplacements(
       RowState row, int authorId, NavigableSet<Long> deleteClocks) {
-    Timestamp time = row.isVisible() ? row.insertTime() : row.deletedRow().rowTime();
+    Timestamp time = findInsertTime(row);
     if (time != null && time.siteId() == authorId && !isInsertOfExistingRow(row)) {
       deleteClocks.subSet(time.clock() - MAX_INSERT_DELAY_CLOCKS, time.clock()).clear();
     }
+  }
+
+  private static @Nullable Timestamp findInsertTime(RowState row) {
+    return row.isVisible() ? row.insertTime() : row.deletedRow().rowTime();
   }
 
   private static boolean isInsertOfExistingRow(RowState row) {

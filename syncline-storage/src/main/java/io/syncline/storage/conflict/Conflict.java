@@ -28,7 +28,9 @@ public record Conflict(
     DELETED,
     /** Another INSERT used the same key. */
     DUPLICATE_KEY,
-    /** Two sites deleted the row and inserted others for it, and the table has both sets. */
+    /**
+     * Only a hint: two sites deleted the row and inserted others, so the table can have both sets.
+     */
     DUPLICATE_ROWS,
     /** It was replaced, and this site lacks the write that shows whether its author had seen it. */
     UNDETERMINED,

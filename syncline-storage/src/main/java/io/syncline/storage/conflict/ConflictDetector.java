@@ -10,12 +10,12 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.conflict.SiteWrite.Loss;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.StoredRows;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
-import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +39,7 @@ public final class ConflictDetector {
   private final StoredRows storedRows;
   private final InternalRowWriter writer;
   private final Conflicts conflicts;
+  private final CorrectedLosses correctedLosses;
   private final SeenRows seenRows;
 
   private final DeliveryTimes deliveries;
@@ -61,22 +61,22 @@ public final class ConflictDetector {
    * The site whose writes are examined, and the source of detection times.
    *
    * @param lastEditSequences gives the outbox sequence of a row's last unsealed edit
-   * @param sealingBatches gives the batches of the running seal, which are not stored yet
+   * @param sealingBatches the batches of the running seal, which are not stored yet
    * @param isSnapshot whether the changes are row clocks, which omit the writes that were replaced
    */
   public record Context(
       int siteId,
       Clock clock,
       ToLongBiFunction<Table, RowKey> lastEditSequences,
-      Supplier<List<Batch>> sealingBatches,
+      List<Batch> sealingBatches,
       boolean isSnapshot) {
     /** Creates the context for merging batches. */
-    public Context(
-        int siteId,
-        Clock clock,
-        ToLongBiFunction<Table, RowKey> lastEditSequences,
-        Supplier<List<Batch>> sealingBatches) {
-      this(siteId, clock, lastEditSequences, sealingBatches, false);
+    public Context(int siteId, Clock clock, ToLongBiFunction<Table, RowKey> lastEditSequences) {
+      this(siteId, clock, lastEditSequences, List.of(), false);
+    }
+
+    public Context toSealContext(List<Batch> batches) {
+      return new Context(siteId, clock, lastEditSequences, batches, false);
     }
 
     public Context toSnapshotContext() {
@@ -86,12 +86,13 @@ public final class ConflictDetector {
     /** The writes of migrations belong to headquarters. */
     boolean isOwnWrite(Timestamp time) {
       return time.siteId() == siteId
-          || (siteId == Migration.AUTHOR_SITE_ID && time.siteId() == Migration.RESIDUAL_SITE_ID);
+          || (siteId == Migration.AUTHOR_SITE_ID && Migration.isReservedSiteId(time.siteId()));
     }
 
     boolean hasOwnWrite(RowState row) {
       return row.hasAuthor(siteId)
-          || (siteId == Migration.AUTHOR_SITE_ID && row.hasAuthor(Migration.RESIDUAL_SITE_ID));
+          || (siteId == Migration.AUTHOR_SITE_ID
+              && row.hasAuthorBetween(Migration.MIN_RESERVED_SITE_ID, Migration.RESIDUAL_SITE_ID));
     }
   }
 
@@ -108,11 +109,12 @@ public final class ConflictDetector {
     this.storedRows = storedRows;
     this.writer = writer;
     conflicts = new Conflicts(database);
+    correctedLosses = new CorrectedLosses(database);
     seenRows = new SeenRows(database);
     deliveries = new DeliveryTimes(database);
     restoredEdits = new RestoredEdits(database);
-    foldedEdits = new FoldedEdits(database, context.sealingBatches.get());
-    sealedRows = new SealedRows(database, table.getId());
+    foldedEdits = new FoldedEdits(database, context.sealingBatches);
+    sealedRows = new SealedRows(database, table);
   }
 
   /**
@@ -309,6 +311,7 @@ public final class ConflictDetector {
             deliveries,
             restoredEdits,
             foldedEdits,
+            sealedRows,
             context.isSnapshot);
     for (int index = 0; index < writes.size(); index++) {
       Timestamp time = writes.get(index).cell().timestamp();
@@ -327,16 +330,20 @@ public final class ConflictDetector {
           && index >= knownCount
           && loss != null
           && restoredEdits.mayBeSealedByCopy(time)
-          && rules.hasFoldedSuccessor(
-              writes.get(index).cell(), sealedRows.listFoldedChanges(key, time))) {
-        continue; // A copied batch has replaced the edit, although the clock no longer shows that.
+          && (sealedRows.mayContainWrite(key, time)
+              || rules.hasFoldedSuccessor(
+                  writes.get(index).cell(), sealedRows.listFoldedChanges(key, time)))) {
+        continue; // A copied batch has the edit or has replaced it, so merges have classified it.
       }
       if (index >= knownCount
           && loss != null
           && loss.kind() == Conflict.Kind.UNDETERMINED
           && loss.winnerTime() != null
-          && (isSeal || !isFirstReception(rules, key, writes.get(index).cell()))) {
-        // No site has seen an edit before its seal. A received one may be an old duplicate.
+          && (isSeal
+              ? !foldedEdits.mayBeInAppliedBatch(time)
+                  && !rules.mayBeFoldedByCopy(time, loss.winnerTime())
+              : !isWriteOfCopy(rules, key, writes.get(index).cell()))) {
+        // No site has seen an edit before its first seal. A received one may be an old duplicate.
         boolean isDeleted = Objects.equals(loss.winnerTime(), merged.deleteTime());
         Conflict.Kind kind = isDeleted ? Conflict.Kind.DELETED : Conflict.Kind.OVERWRITTEN;
         loss = isSeal ? new Loss(kind, loss.winnerTime()) : null;
@@ -352,6 +359,9 @@ public final class ConflictDetector {
           && mayHaveCollectedDelete(writes.get(index).cell())) {
         loss = new Loss(Conflict.Kind.DELETED, null);
       }
+      if (loss != null && correctedLosses.isCorrected(time, loss, merged)) {
+        loss = null;
+      }
       storeLoss(merged, writes.get(index), loss);
       if (loss == null && writes.get(index).loss() == null && !merged.isVisible()) {
         storeConcurrentDelete(rules, merged, writes.get(index).cell());
@@ -359,12 +369,15 @@ public final class ConflictDetector {
     }
   }
 
-  /** Returns whether this file has certainly neither merged nor sealed its site's {@code write}. */
-  private boolean isFirstReception(ConflictRules rules, RowKey key, Cell write) {
+  /**
+   * Returns whether no batch that this file has sealed and applied has or has folded its site's
+   * {@code write}.
+   */
+  private boolean isWriteOfCopy(ConflictRules rules, RowKey key, Cell write) {
     Timestamp time = write.timestamp();
     return !context.isSnapshot
         && time.siteId() == context.siteId
-        && !sealedRows.mayBeApplied(time)
+        && (!sealedRows.mayContainWrite(key, time) || sealedRows.isBatchHeld(key, time))
         && !rules.hasFoldedSuccessor(write, sealedRows.listFoldedChanges(key, time));
   }
 
@@ -393,7 +406,7 @@ public final class ConflictDetector {
 
   /** The row of a copy's update can have been deleted before the horizon, if it existed by then. */
   private boolean mayHaveCollectedDelete(Cell update) {
-    return update.replacedTime().clock() < Horizon.readHorizon(database).clock();
+    return update.replacedTime().clock() < GarbageCollectionHorizon.readHorizon(database).clock();
   }
 
   /** The list stores no author, so a write is a migration's if a row state names it as one. */
@@ -407,8 +420,14 @@ public final class ConflictDetector {
       writes.replaceAll(
           write -> {
             Timestamp time =
-                new Timestamp(write.cell().timestamp().clock(), Migration.RESIDUAL_SITE_ID);
-            return times.contains(time) && !times.contains(write.cell().timestamp())
+                times.stream()
+                    .filter(
+                        other ->
+                            other.clock() == write.cell().timestamp().clock()
+                                && Migration.isReservedSiteId(other.siteId()))
+                    .findAny()
+                    .orElse(null);
+            return time != null && !times.contains(write.cell().timestamp())
                 ? new SiteWrite(new Cell(write.cell().columnId(), time, null), write.loss())
                 : write;
           });
@@ -426,6 +445,11 @@ public final class ConflictDetector {
         .forEach(times::add);
     row.deletedRow().columnTimes().forEach(column -> times.add(column.time()));
     row.cells().forEach(cell -> Collections.addAll(times, cell.timestamp(), cell.replacedTime()));
+  }
+
+  /** Allows the next call to repeat a key. */
+  void resetCursor() {
+    nextListedKey = RowKey.MINIMUM;
   }
 
   private boolean hasListedConflict(RowKey key) {

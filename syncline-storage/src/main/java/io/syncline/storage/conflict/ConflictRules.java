@@ -3,6 +3,7 @@ package io.syncline.storage.conflict;
 import static io.syncline.storage.conflict.SiteWrite.DELETE_COLUMN_ID;
 import static io.syncline.storage.conflict.SiteWrite.INSERT_COLUMN_ID;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.ReplacedTime;
@@ -36,6 +37,7 @@ final class ConflictRules {
   private final DeliveryTimes deliveries;
   private final RestoredEdits restoredEdits;
   private final FoldedEdits foldedEdits;
+  private final SealedRows ownRows;
   private final boolean isSnapshot;
 
   /**
@@ -54,7 +56,9 @@ final class ConflictRules {
       DeliveryTimes deliveries,
       RestoredEdits restoredEdits,
       FoldedEdits foldedEdits,
+      SealedRows ownRows,
       boolean isSnapshot) {
+    this.ownRows = ownRows;
     this.foldedEdits = foldedEdits;
     this.restoredEdits = restoredEdits;
     this.isSnapshot = isSnapshot;
@@ -129,9 +133,13 @@ final class ConflictRules {
     return cell == null ? List.of() : List.of(cell);
   }
 
-  /** A cell with site id 0 is no write, but a lower bound for a collected clock. */
+  /**
+   * Any other cell with site id 0 than a recovered one is no write, but a lower bound for a
+   * collected clock.
+   */
   private static boolean isLaterWrite(Cell other, Cell cell) {
-    return other.timestamp().siteId() != 0 && other.timestamp().isAfter(cell.timestamp());
+    return (other.timestamp().siteId() != 0 || other.timestamp().isRecoveryTime())
+        && other.timestamp().isAfter(cell.timestamp());
   }
 
   private static boolean isTransformed(Table table, int columnId) {
@@ -154,7 +162,7 @@ final class ConflictRules {
     Cell cell = write.cell();
     Loss listed = write.loss();
     if (cell.columnId() == DELETE_COLUMN_ID) {
-      return classifyDelete(cell.timestamp(), listed);
+      return classifyDelete(write);
     } else if (listed != null && cell.timestamp().equals(listed.winnerTime())) {
       return listed; // A write that names this timestamp replaced the winner of the tie.
     }
@@ -179,19 +187,18 @@ final class ConflictRules {
         loss.kind() == Kind.TRACKED
             ? (isSnapshot && !loss.equals(listed)) || hasNewEarlierDelete(cell)
             : laterWrites.stream().anyMatch(this::lacksReplacedTime)
-                || (!loss.equals(listed) && mayBeFoldedByCopy(cell, loss));
+                || (!loss.equals(listed) && mayBeFoldedByCopy(cell.timestamp(), loss.winnerTime()));
     return isUndetermined ? new Loss(Kind.UNDETERMINED, loss.winnerTime()) : loss;
   }
 
   /**
    * Unlike a batch, a snapshot does not have the {@link FoldedEdits} of another copy of this site.
    */
-  private boolean mayBeFoldedByCopy(Cell cell, Loss loss) {
-    Timestamp winnerTime = loss.winnerTime();
-    return isSnapshot
-        && winnerTime != null
-        && winnerTime.siteId() == cell.timestamp().siteId()
-        && winnerTime.isAfter(cell.timestamp());
+  boolean mayBeFoldedByCopy(Timestamp time, @Nullable Timestamp winnerTime) {
+    return winnerTime != null
+        && winnerTime.siteId() == time.siteId()
+        && winnerTime.isAfter(time)
+        && (isSnapshot || foldedEdits.mayLackFolds(winnerTime));
   }
 
   /** Returns whether the table of the author of {@code later} certainly showed {@code write}. */
@@ -201,21 +208,30 @@ final class ConflictRules {
         || (write.isCollected()
             && later.time.siteId() == time.siteId()
             && later.replacedTime.clock() == 0
-            && (isSnapshot
-                || later.state.equals(clock)
-                || foldedEdits.mayBeSealedLocally(later.time)))
-        || (!followsListedWinner(write, later) && foldedEdits.isFoldedInto(time, later.time))
+            && isSealedLocally(later))
+        || (!followsOtherWrite(write, later) && foldedEdits.isFoldedInto(time, later.time))
         || restoredEdits.isExportedBefore(time, later.time);
   }
 
-  /** Returns whether {@code write} had lost to another site before {@code later} was made. */
-  private static boolean followsListedWinner(SiteWrite write, LaterWrite later) {
+  /** Returns whether this file, and not another copy of the site, has made {@code later}. */
+  private boolean isSealedLocally(LaterWrite later) {
+    return (foldedEdits.isSealing() && !later.state.equals(clock))
+        || ownRows.mayContainWrite(merged.key(), later.time);
+  }
+
+  /**
+   * Returns whether a third write had replaced {@code write} before {@code later} was made. That
+   * write decides, unless it has been merged and replaced before this file received {@code write}.
+   */
+  private boolean followsOtherWrite(SiteWrite write, LaterWrite later) {
+    Cell cell = write.cell();
     Loss listed = write.loss();
     Timestamp winnerTime = listed == null ? null : listed.winnerTime();
-    return winnerTime != null
-        && winnerTime.siteId() != later.time.siteId()
-        && later.replacedTime.isAfter(write.cell().timestamp())
-        && !winnerTime.isAfter(later.replacedTime);
+
+    return later.replacedTime.isAfter(cell.timestamp())
+        && (winnerTime != null
+            ? !winnerTime.isAfter(later.time)
+            : clock != null && SeenRows.hasTimestamp(clock, cell));
   }
 
   /** Returns whether {@code cell} was folded into a later write or DELETE in {@code sealedRows}. */
@@ -282,10 +298,7 @@ final class ConflictRules {
     if (!merged.isVisible()) {
       Timestamp deleteTime = merged.deleteTime();
       // An entry without a winner can be that of an update which was merged before its row.
-      if (listed != null
-          && (deleteTime == null
-              || !(listed.equals(Loss.COLLECTED)
-                  || (listed.winnerTime() == null && isDeletedUnseen(cell, deleteTime))))) {
+      if (listed != null && (deleteTime == null || listed.winnerTime() != null)) {
         return listed;
       }
       return new Loss(deleteTime == null ? Kind.UNDETERMINED : Kind.DELETED, deleteTime);
@@ -296,14 +309,6 @@ final class ConflictRules {
             ? cell.timestamp().equals(merged.insertTime())
             : SeenRows.hasTimestamp(merged, cell);
     return isShown ? null : listed;
-  }
-
-  /**
-   * Returns whether the DELETE at {@code deleteTime} follows the value that {@code cell} replaced.
-   */
-  private boolean isDeletedUnseen(Cell cell, Timestamp deleteTime) {
-    Cell stored = merged.findCell(cell.columnId());
-    return stored != null && deleteTime.isAfter(stored.replacedTime());
   }
 
   private Kind chooseKind(Cell cell, LaterWrite winner) {
@@ -355,16 +360,25 @@ final class ConflictRules {
         : null;
   }
 
-  private @Nullable Loss classifyDelete(Timestamp time, @Nullable Loss listed) {
+  private @Nullable Loss classifyDelete(SiteWrite delete) {
+    Timestamp time = delete.cell().timestamp();
+    Loss listed = delete.loss();
     if (listed != null && listed.kind() == Kind.DUPLICATE_ROWS) {
-      return listed;
+      // A conflict replaces the hint.
+      Loss conflict = classifyDelete(new SiteWrite(delete.cell(), null));
+      return conflict == null
+              || conflict.kind() == Kind.TRACKED
+              || conflict.kind() == Kind.DUPLICATE_ROWS
+          ? listed
+          : conflict;
     }
     List<LaterWrite> successors = listLaterWrites(new Cell(INSERT_COLUMN_ID, time, null), states);
     successors.removeIf(later -> later.time.equals(time));
     List<LaterWrite> inserts = successors.stream().filter(later -> !later.isDelete).toList();
     Timestamp listedTime = listed == null ? null : listed.winnerTime();
     if (inserts.stream().anyMatch(later -> later.replacedTime.equals(time))
-        || (listedTime == null && hasInsertAfter(time))) {
+        || (listedTime == null
+            && inserts.stream().anyMatch(later -> followsOwnDelete(delete, later)))) {
       return null;
     }
     Loss loss = listed;
@@ -391,7 +405,9 @@ final class ConflictRules {
   }
 
   private Kind chooseDeleteKind(Timestamp time, LaterWrite insert) {
-    if (insert.replacedTime.equals(ReplacedTime.UNKNOWN) || insert.replacedTime.isAfter(time)) {
+    if (insert.replacedTime.equals(ReplacedTime.UNKNOWN)
+        || insert.replacedTime.isAfter(time)
+        || mayBeFoldedByCopy(time, insert.time)) {
       return Kind.UNDETERMINED;
     }
     return switch (judgeCollectedWrite(time, insert.time, insert.replacedTime)) {
@@ -419,8 +435,8 @@ final class ConflictRules {
         states.stream()
             .filter(state -> time.equals(state.deleteTime()))
             .findFirst()
-            .orElseThrow()
-            .deletedRow();
+            .map(RowState::deletedRow)
+            .orElse(DeletedRow.UNKNOWN); // A later DELETE has replaced it in the clock.
     if (deleted.rowTime().equals(ReplacedTime.UNKNOWN)
         || ReplacedTime.isMissingRow(deleted.rowTime())) {
       return null;
@@ -460,15 +476,27 @@ final class ConflictRules {
             && rowTime.getEpochMillis() < ReplacedTime.getMaxHorizonMillis(replacedTime, editTime));
   }
 
-  /** Returns whether the author of the DELETE at {@code time} has inserted the row again. */
-  private boolean hasInsertAfter(Timestamp time) {
-    return states.stream()
-        .map(RowState::insertTime)
-        .anyMatch(
-            insertTime ->
-                insertTime != null
-                    && insertTime.siteId() == time.siteId()
-                    && insertTime.isAfter(time));
+  /**
+   * Returns whether the file that made {@code insert} had made {@code delete}. An equal site id
+   * proves that only for a migration, because a site's file can have copies.
+   */
+  private boolean followsOwnDelete(SiteWrite delete, LaterWrite insert) {
+    Timestamp time = delete.cell().timestamp();
+    return insert.time.siteId() == time.siteId()
+        && (Migration.isReservedSiteId(time.siteId())
+            || isKnownToAuthor(delete, insert)
+            || isSealedOrClassifiedWith(time, insert));
+  }
+
+  /** Returns whether one seal had both edits, or an earlier merge has classified the DELETE. */
+  private boolean isSealedOrClassifiedWith(Timestamp deleteTime, LaterWrite insert) {
+    boolean isInSameState = deleteTime.equals(insert.state.deleteTime());
+    if (insert.state.equals(clock)) {
+      return isInSameState && !foldedEdits.isSealing() && !foldedEdits.mayLackFolds(insert.time);
+    }
+    return isInSameState
+        ? !isSnapshot
+        : foldedEdits.isSealing() && (clock == null || !deleteTime.equals(clock.deleteTime()));
   }
 
   /**

@@ -12,12 +12,14 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.batch.Acknowledgements;
 import io.syncline.storage.capture.ViolationQuery;
 import io.syncline.storage.conflict.SiteWrite.Loss;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.RowPurger;
-import io.syncline.storage.sqlite.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +36,16 @@ public final class Conflicts {
   private static final long TRACKING_MILLIS = Duration.ofDays(400).toMillis();
 
   /** The FROM and WHERE clauses of the listed conflicts. */
-  private static final String LISTED_SQL = " FROM _syncline_conflict WHERE kind != 'tracked'";
+  public static final String LISTED_SQL =
+      " FROM _syncline_conflict AS entry WHERE kind NOT IN ('tracked', 'duplicate_rows') AND (kind = 'deleted' OR NOT "
+          + TimeColumns.IS_TIME_COLUMN_SQL
+          + ") AND"
+          + Acknowledgements.IS_OPEN_SQL;
+
+  /** Likewise for the hints, which name no lost write and can be wrong. */
+  private static final String HINTS_SQL =
+      " FROM _syncline_conflict AS entry WHERE kind = 'duplicate_rows' AND"
+          + Acknowledgements.IS_OPEN_SQL;
 
   private static final String TABLE = "_syncline_conflict";
 
@@ -59,28 +70,39 @@ public final class Conflicts {
     createView(database);
   }
 
-  /** Creates or replaces the view, which attributes a migration's writes to headquarters. */
+  /** Creates or replaces the views, which attribute a migration's writes to headquarters. */
   public static void createView(Database database) {
+    Acknowledgements.createTable(database);
+    createView(database, "syncline_conflicts", LISTED_SQL);
+    createView(database, "syncline_conflict_hints", HINTS_SQL);
+  }
+
+  private static void createView(Database database, String viewName, String sourceSql) {
     database.executeScript(
         SqlText.joinLines(
             Text.format(
                 """
-        DROP VIEW IF EXISTS syncline_conflicts;
-        CREATE VIEW syncline_conflicts AS SELECT table_name, shown_key AS row_key, column_name,
+        DROP VIEW IF EXISTS %5$s;
+        CREATE VIEW %5$s AS SELECT table_name, shown_key AS row_key, column_name,
           value AS lost_value, kind,
           strftime(%1$s, (clock >> 16) / 1000.0, 'unixepoch') AS lost_time,
-          iif(winner_site_id = %2$d, %3$d, winner_site_id) AS winner_site_id,
+          iif(winner_site_id >= %2$d, %3$d, winner_site_id) AS winner_site_id,
           strftime(%1$s, (winner_clock >> 16) / 1000.0, 'unixepoch') AS winner_time,
           strftime(%1$s, detected_at / 1000.0, 'unixepoch') AS detection_time
         %4$s""",
                 "'%Y-%m-%d %H:%M:%f'",
-                Migration.RESIDUAL_SITE_ID,
+                Migration.MIN_RESERVED_SITE_ID,
                 Migration.AUTHOR_SITE_ID,
-                LISTED_SQL)));
+                sourceSql,
+                viewName)));
   }
 
   public long countConflicts() {
     return database.queryLong("SELECT count(*)" + LISTED_SQL);
+  }
+
+  public long countHints() {
+    return database.queryLong("SELECT count(*)" + HINTS_SQL);
   }
 
   /** Returns a sum over the listed writes, which changes with the list and is 0 if it is empty. */
@@ -97,12 +119,37 @@ public final class Conflicts {
 
   /** Like {@link #listConflicts}, but holds one lost value at a time. */
   public void forEachConflict(Catalog catalog, int siteId, int limit, Consumer<Conflict> consumer) {
+    forEachEntry(LISTED_SQL, catalog, siteId, limit, consumer);
+  }
+
+  /** Like {@link #forEachConflict}, for the rows of {@code syncline_conflict_hints}. */
+  public void forEachHint(Catalog catalog, int siteId, int limit, Consumer<Conflict> consumer) {
+    forEachEntry(HINTS_SQL, catalog, siteId, limit, consumer);
+  }
+
+  /**
+   * Returns the value that the column of {@code conflict} has now; null without such a row or
+   * column.
+   */
+  public @Nullable Value readWinnerValue(Catalog catalog, Conflict conflict) {
+    Table table = catalog.findLiveTable(conflict.tableName()).orElse(null);
+    if (table == null || table.getKeyColumns().size() != conflict.key().size()) {
+      return null;
+    }
+    int index =
+        table.getCellColumns().stream().map(Column::name).toList().indexOf(conflict.columnName());
+    try (TableRows rows = new TableRows(database, table)) {
+      List<Value> values = index < 0 ? null : rows.findValues(RowKey.of(table, conflict.key()));
+      return values == null ? null : values.get(index);
+    }
+  }
+
+  private void forEachEntry(
+      String sourceSql, Catalog catalog, int siteId, int limit, Consumer<Conflict> consumer) {
     database.forEachRow(
-        """
-        SELECT kind, winner_clock, winner_site_id, clock, table_name, row_key, column_name, value,
-          table_id
-        FROM _syncline_conflict WHERE kind != 'tracked'
-        ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?""",
+        "SELECT kind, winner_clock, winner_site_id, clock, table_name, row_key, column_name, value, table_id"
+            + sourceSql
+            + " ORDER BY detected_at DESC, clock DESC, column_id LIMIT ?",
         row ->
             consumer.accept(
                 new Conflict(
@@ -137,6 +184,7 @@ public final class Conflicts {
    * Shows the conflicts under the names and keys in {@code catalog}. Call it with each migration.
    */
   public void updateNames(Catalog catalog) {
+    TimeColumns.storeColumns(database, catalog);
     for (int[] ids :
         database.queryList(
             "SELECT DISTINCT table_id, column_id FROM _syncline_conflict",
@@ -311,7 +359,10 @@ public final class Conflicts {
                         && (isNameInUse || lineage.isExactCopy(column.id())))
             .map(Column::name)
             .toList();
-    if (successorNames.isEmpty() && isNameInUse && table.getColumn(columnId).isDropped()) {
+    if (successorNames.isEmpty()
+        && isNameInUse
+        && table.getColumn(columnId).isDropped()
+        && !table.isConsumed(columnId)) {
       return name + DROPPED_SUFFIX;
     }
     return successorNames.isEmpty() || successorNames.contains(name) ? name : successorNames.get(0);

@@ -1,21 +1,23 @@
 package io.syncline.storage.conflict;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
-import io.syncline.storage.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Bounds when this site's writes reached the fleet. An author that has collected a value's clock
  * cannot name it as replaced, but had received every write that was delivered before its {@link
- * Completeness} time.
+ * CompletenessWatermark} time.
  *
  * <p>A write is delivered soon after it was made, or at the end of a recorded offline period.
  */
@@ -167,7 +169,10 @@ public final class DeliveryTimes {
         : Reception.UNKNOWN;
   }
 
-  /** Returns the {@link Completeness} time of an edit that states only {@code horizonMillis}. */
+  /**
+   * Returns the {@link CompletenessWatermark} time of an edit that states only {@code
+   * horizonMillis}.
+   */
   static long computeImpliedCompleteMillis(long horizonMillis, long historyMillis) {
     return horizonMillis + historyMillis - historyMillis / MARGINS_PER_HISTORY;
   }
@@ -195,14 +200,17 @@ public final class DeliveryTimes {
         findSequence(database, writeTime));
   }
 
-  /** Returns the sequence of the retained batch with {@code writeTime}, or 0. */
+  /** Returns the sequence of a retained batch in the group that has {@code writeTime}, or 0. */
   static long findSequence(Database database, Timestamp writeTime) {
-    return findSequence(database, writeTime, false);
+    return findSequence(database, writeTime, header -> header.minClock() <= writeTime.clock());
   }
 
-  /** With {@code acceptsNextBatch}, a {@code writeTime} outside all batches gives the next one. */
-  static long findSequence(Database database, Timestamp writeTime, boolean acceptsNextBatch) {
-    long nextSequence = 0;
+  /**
+   * Searches the first retained batch that ends at or after {@code writeTime}, and its later
+   * siblings. Returns 0 if {@code filter} accepts none.
+   */
+  static long findSequence(Database database, Timestamp writeTime, Predicate<BatchHeader> filter) {
+    BatchHeader next = null;
     long low = database.queryLong("SELECT min(sequence) FROM _syncline_sealed");
     long high = database.queryLong("SELECT max(sequence) FROM _syncline_sealed");
     while (high > 0 && low <= high) {
@@ -214,16 +222,23 @@ public final class DeliveryTimes {
                   DeliveryTimes::readHeader,
                   middle)
               .orElseThrow();
-      if (writeTime.clock() < header.minClock()) {
-        nextSequence = header.sequence();
-        high = middle - 1;
-      } else if (writeTime.clock() > header.maxClock()) {
+      if (writeTime.clock() > header.maxClock()) {
         low = header.sequence() + 1;
       } else {
-        return header.sequence();
+        next = header;
+        high = header.group() == null && writeTime.clock() >= header.minClock() ? 0 : middle - 1;
       }
     }
-    return acceptsNextBatch ? nextSequence : 0;
+    if (next == null || filter.test(next)) {
+      return next == null ? 0 : next.sequence();
+    }
+    return new SealedBatches(database)
+        .listLaterSiblings(next).stream()
+            .map(Batch::header)
+            .filter(filter)
+            .mapToLong(BatchHeader::sequence)
+            .findFirst()
+            .orElse(0);
   }
 
   private static BatchHeader readHeader(Statement row) {

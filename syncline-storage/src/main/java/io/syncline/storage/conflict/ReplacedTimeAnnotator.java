@@ -7,20 +7,23 @@ import io.syncline.core.row.DeletedRow.ColumnTime;
 import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.SeenInsert;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.outbox.UnsealedEdit;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -67,21 +70,49 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
   /** The edits that are not annotated yet, of the tables that have shadowed rows. */
   private final Map<RowId, List<UnsealedEdit>> pendingEdits = new HashMap<>();
 
-  private record RowId(int tableId, RowKey key) {}
+  private final Set<Timestamp> hiddenTimes = new HashSet<>();
 
   public ReplacedTimeAnnotator(Database database) {
     this.database = database;
     seenRows = new SeenRows(database);
-    horizonClock = Horizon.readHorizon(database).clock();
+    horizonClock = GarbageCollectionHorizon.readHorizon(database).clock();
     impliedCompleteMillis =
         DeliveryTimes.computeImpliedCompleteMillis(
             Timestamp.toEpochMillis(horizonClock),
             new Metadata(database).getLong(DeliveryTimes.HISTORY_MILLIS));
-    Completeness completeness = new Completeness(database);
+    CompletenessWatermark completeness = new CompletenessWatermark(database);
     completeMillis = completeness.getCompleteMillis();
     previousCompleteMillis = completeness.getPreviousMillis();
     advanceSequence = completeness.getAdvanceSequence();
     clocks = new RowClocks(database);
+  }
+
+  /**
+   * Returns whether {@code edit} follows a recorded write of its row that the table had stopped
+   * showing. Folding the two would hide that loss, so the caller must end the chunk first.
+   */
+  public boolean followsHiddenWrite(Table table, UnsealedEdit edit) {
+    RowKey key = edit.change().key();
+    List<UnsealedEdit> edits =
+        pendingEdits.isEmpty() ? null : pendingEdits.get(new RowId(table.getId(), key));
+    if (edits == null) {
+      return false;
+    }
+
+    long previousSequence = edits.get(edits.size() - 1).sequence();
+    List<SeenRows.Version> versions = seenRows.listVersions(table, key);
+    versions.removeIf(
+        version -> version.sequence() < previousSequence || version.sequence() >= edit.sequence());
+    if (versions.isEmpty()) {
+      return false;
+    }
+
+    RowState folded =
+        edits.stream().map(UnsealedEdit::change).reduce(SeenRows::joinTimestamps).orElseThrow();
+    RowState shown = SeenRows.joinTimestamps(versions.get(versions.size() - 1).row(), folded);
+
+    return folded.cells().stream()
+        .anyMatch(cell -> !shown.isVisible() || !SeenRows.hasTimestamp(shown, cell));
   }
 
   /** Call for each edit in commit order, before adding it to the {@link BatchBuilder}. */
@@ -135,6 +166,11 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     cursor.finish();
   }
 
+  @Override
+  public boolean isHidden(Timestamp writeTime) {
+    return hiddenTimes.contains(writeTime);
+  }
+
   /** Returns the sorted clocks of the INSERTs, except those of rows that certainly existed. */
   private long[] listInsertClocks(Table table, List<RowState> rows) {
     RowClocks.Cursor cursor = new RowClocks(database).openCursor(table);
@@ -172,7 +208,7 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
    *
    * @param earlierEdits the join of the row's edits in earlier chunks of this seal
    */
-  private static Map<Long, RowState> replayEdits(
+  private Map<Long, RowState> replayEdits(
       Table table,
       List<UnsealedEdit> edits,
       List<SeenRows.Version> versions,
@@ -187,9 +223,20 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
         versionIndex++;
       }
       RowState change = edit.change();
-      RowState shown = SeenRows.joinTimestamps(versions.get(versionIndex).row(), earlierEdits);
+      RowState earlier = omitRewrittenCells(earlierEdits, foldedEdits);
+      if (versionIndex > 0 && Timestamp.ZERO.equals(earlier.insertTime())) {
+        // An UPDATE implies an adopted row, but a merge has recorded whether the row exists.
+        earlier = earlier.withInsertTime(null);
+      }
+      RowState shown = SeenRows.joinTimestamps(versions.get(versionIndex).row(), earlier);
+
       if (!SeenRows.joinTimestamps(shown, foldedEdits).isVisible()) {
         shown = SeenRows.selectShownState(table, shown.key(), shown, foldedEdits);
+      }
+      for (Cell cell : earlier.cells()) {
+        if (!SeenRows.hasTimestamp(shown, cell)) {
+          hiddenTimes.add(cell.timestamp());
+        }
       }
       RowState seen = SeenRows.joinTimestamps(shown, replaced);
       seenByEditClock.put(change.getMaxClock(), seen);
@@ -197,6 +244,11 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
       foldedEdits = SeenRows.joinTimestamps(foldedEdits, change);
     }
     return seenByEditClock;
+  }
+
+  private static RowState omitRewrittenCells(RowState row, RowState laterEdits) {
+    return row.withCells(
+        row.cells().stream().filter(cell -> laterEdits.findCell(cell.columnId()) == null).toList());
   }
 
   private static RowState selectReplacedState(Table table, RowState seen, RowState edit) {
@@ -243,34 +295,41 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
       RowState seen = seenByEditTime.apply(insertTime);
       insertReplacedTime = addHorizon(findRowTime(row, seen), insertTime, seen);
     } else if (deleteTime == null && !cells.isEmpty()) {
-      insertReplacedTime = findUnnamedInsert(cells, seenByEditTime.apply(cells.get(0).timestamp()));
+      insertReplacedTime = findSeenInsert(cells, seenByEditTime.apply(cells.get(0).timestamp()));
     }
     return new RowState(row.key(), insertTime, deleteTime, cells, insertReplacedTime, deletedRow);
   }
 
   /**
-   * Returns the time of another site's INSERT of an updated row, unless one of {@code cells} names
-   * a write that follows it and the row has no DELETE. A site that lacks the row awaits that
-   * INSERT.
+   * Returns the time of the INSERT of an updated row, or the horizon if that time is collected. See
+   * {@link SeenInsert}.
    */
-  private static Timestamp findUnnamedInsert(List<Cell> cells, RowState seen) {
+  private Timestamp findSeenInsert(List<Cell> cells, RowState seen) {
     Timestamp time = seen.insertTime();
-    return time == null
-            || time.siteId() == 0
-            || time.siteId() == cells.get(0).timestamp().siteId()
-            || (seen.deleteTime() == null
-                && cells.stream().anyMatch(cell -> cell.replacedTime().clock() != 0))
+    Timestamp editTime = cells.get(0).timestamp();
+    if (time != null && time.siteId() != 0) {
+      return time;
+    }
+    return horizonClock == 0
         ? ReplacedTime.UNKNOWN
-        : time;
+        : ReplacedTime.addHorizon(
+            Timestamp.ZERO, editTime, Timestamp.toEpochMillis(horizonClock) + 1);
   }
 
-  /** A row that has a DELETE has lost no clock since. */
+  /**
+   * A row that has a DELETE has lost no clock since, except those that a restoration has bounded.
+   */
   private Timestamp addHorizon(Timestamp replacedTime, Timestamp editTime, RowState seen) {
-    if (horizonClock == 0 || replacedTime.clock() != 0 || seen.deleteTime() != null) {
+    boolean isCollected = SeenRows.isMarkedCollected(replacedTime);
+    if (horizonClock == 0
+        || (!isCollected && (replacedTime.clock() != 0 || seen.deleteTime() != null))) {
       return replacedTime;
     }
     Timestamp time =
-        ReplacedTime.addHorizon(replacedTime, editTime, Timestamp.toEpochMillis(horizonClock) + 1);
+        ReplacedTime.addHorizon(
+            isCollected ? Timestamp.ZERO : replacedTime,
+            editTime,
+            Timestamp.toEpochMillis(horizonClock) + 1);
     long editCompleteMillis =
         editTime.clock() <= maxPreviousClock ? previousCompleteMillis : completeMillis;
     return completeMillis == 0 || editCompleteMillis >= impliedCompleteMillis

@@ -83,7 +83,8 @@ public final class ReplacedTimes {
     // The replaced time of an invisible cell decides whether its update is pending.
     if (winner == null
         || !row.isVisible()
-        || !isLaterThanSeen(time, winner.replacedTime(), winner.timestamp())) {
+        || !(isLaterThanSeen(time, winner.replacedTime(), winner.timestamp())
+            || winner.replacedTime().equals(ReplacedTime.ofInvisibleWrite(time)))) {
       return row;
     }
     List<Cell> cells = new ArrayList<>(row.cells());

@@ -1,8 +1,8 @@
 package io.syncline.storage.conflict;
 
 import io.syncline.core.row.Timestamp;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 
 /**

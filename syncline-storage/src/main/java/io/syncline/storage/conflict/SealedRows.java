@@ -1,20 +1,16 @@
 package io.syncline.storage.conflict;
 
-import io.syncline.core.batch.Batch;
-import io.syncline.core.codec.Hash;
+import io.syncline.core.partition.Partitions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Looks up one table's rows in the site's retained batches, decoding each batch at most once. */
 final class SealedRows {
@@ -22,19 +18,40 @@ final class SealedRows {
   private static final long MAX_HEAP_BYTES = 16 << 20;
 
   private final Database database;
-  private final int tableId;
+  private final Table table;
   private final Map<Long, Map<RowKey, List<RowState>>> rowsBySequence = new HashMap<>();
   private long heapBytes;
-  private @Nullable Set<Hash> sealedHashes;
 
-  SealedRows(Database database, int tableId) {
+  SealedRows(Database database, Table table) {
     this.database = database;
-    this.tableId = tableId;
+    this.table = table;
   }
 
   /** Returns the changes of {@code key} in the batch that has {@code time}. */
   List<RowState> listChanges(RowKey key, Timestamp time) {
-    return listChanges(key, DeliveryTimes.findSequence(database, time));
+    return listChanges(key, findSequence(key, time, false));
+  }
+
+  /**
+   * Returns whether a retained batch writes {@code key} at {@code time}, or is too large to tell.
+   */
+  boolean mayContainWrite(RowKey key, Timestamp time) {
+    long sequence = findSequence(key, time, false);
+    return listChanges(key, sequence).stream()
+            .anyMatch(
+                row ->
+                    time.equals(row.insertTime())
+                        || time.equals(row.deleteTime())
+                        || row.cells().stream().anyMatch(cell -> cell.timestamp().equals(time)))
+        || (sequence != 0 && heapBytes > MAX_HEAP_BYTES);
+  }
+
+  /** Returns whether the batch that has {@code time} is held, as after a restore has copied it. */
+  boolean isBatchHeld(RowKey key, Timestamp time) {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_sealed JOIN _syncline_held USING (hash) WHERE sequence = ?",
+            findSequence(key, time, false))
+        != 0;
   }
 
   private List<RowState> listChanges(RowKey key, long sequence) {
@@ -49,21 +66,18 @@ final class SealedRows {
    * edits.
    */
   List<RowState> listFoldedChanges(RowKey key, Timestamp time) {
-    return listChanges(key, DeliveryTimes.findSequence(database, time, true));
+    return listChanges(key, findSequence(key, time, true));
   }
 
-  /** Returns whether an applied batch of any copy of this site can have a write at {@code time}. */
-  boolean mayBeApplied(Timestamp time) {
-    if (DeliveryTimes.findSequence(database, time) != 0) {
-      return true;
-    } else if (sealedHashes == null) {
-      sealedHashes =
-          new SealedBatches(database)
-              .listBatches(0, Integer.MAX_VALUE).stream()
-                  .map(Batch::hash)
-                  .collect(Collectors.toSet());
-    }
-    return new AppliedBatches(database).mayContainWrite(time, sealedHashes);
+  /** With {@code acceptsNextBatch}, a {@code time} outside all batches gives the next one. */
+  private long findSequence(RowKey key, Timestamp time, boolean acceptsNextBatch) {
+    int partitionId = Partitions.computeId(table, key);
+    return DeliveryTimes.findSequence(
+        database,
+        time,
+        header ->
+            header.getPartitionId() == partitionId
+                && (acceptsNextBatch || header.minClock() <= time.clock()));
   }
 
   private Map<RowKey, List<RowState>> readRows(long sequence) {
@@ -73,7 +87,7 @@ final class SealedRows {
         .get(0)
         .forEachRow(
             (rowTableId, row) -> {
-              if (rowTableId == tableId && heapBytes <= MAX_HEAP_BYTES) {
+              if (rowTableId == table.getId() && heapBytes <= MAX_HEAP_BYTES) {
                 heapBytes += row.estimateHeapBytes();
                 rows.computeIfAbsent(row.key(), key -> new ArrayList<>(1)).add(row);
               }

@@ -2,10 +2,10 @@ package io.syncline.storage.conflict;
 
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.conflict.SeenRows.Version;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.UnsealedRows;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.LinkedHashMap;

@@ -9,8 +9,8 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.row.RowClockCodec;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,7 +51,7 @@ final class SeenRows {
     if (clock == null) {
       return RowState.ofUpdate(key, List.of());
     } else if (unsealedEdits == null) {
-      return clock.isVisible() ? clock : markInvisible(clock);
+      return clock.isVisible() ? markCollected(clock) : markInvisible(clock);
     }
     RowState shown = joinTimestamps(clock, unsealedEdits);
     RowState state =
@@ -65,7 +65,30 @@ final class SeenRows {
                             hasTimestamp(shown, cell)
                                 && !ConflictRules.isSuperseded(table, cell, shown))
                     .toList());
-    return shown.isVisible() ? state : markInvisible(state);
+    return shown.isVisible() ? markCollected(state) : markInvisible(state);
+  }
+
+  /**
+   * Clears the counter of each lower bound that stands for a collected timestamp. With a counter,
+   * {@link ReplacedTime#isMissingRow} would read it as the write of an invisible row.
+   */
+  private static RowState markCollected(RowState row) {
+    RowState marked = row;
+    for (int index = 0; index < row.cells().size(); index++) {
+      Cell cell = row.cells().get(index);
+      if (cell.timestamp().siteId() == 0 && ReplacedTime.isMissingRow(cell.timestamp())) {
+        List<Cell> cells = new ArrayList<>(marked.cells());
+        Timestamp bound = new Timestamp((cell.timestamp().clock() | Timestamp.MAX_COUNTER) + 1, 0);
+        cells.set(index, new Cell(cell.columnId(), bound, null));
+        marked = marked.withCells(cells);
+      }
+    }
+    return marked;
+  }
+
+  /** Returns whether {@code time} comes from {@link #markCollected}. */
+  static boolean isMarkedCollected(Timestamp time) {
+    return time.siteId() == 0 && time.clock() != 0 && !ReplacedTime.isMissingRow(time);
   }
 
   /**

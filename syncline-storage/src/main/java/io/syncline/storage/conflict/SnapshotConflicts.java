@@ -1,16 +1,18 @@
 package io.syncline.storage.conflict;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.row.Horizon;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.row.UnsealedRows;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -33,7 +35,8 @@ public final class SnapshotConflicts {
       UnsealedRows unsealedRows,
       ConflictDetector.Context context,
       InternalRowWriter writer) {
-    long horizonClock = Horizon.readHorizon(snapshot).clock();
+    long horizonClock = GarbageCollectionHorizon.readHorizon(snapshot).clock();
+    Subscription subscription = new PartitionStore(snapshot).getSubscription();
     RowClocks clocks = new RowClocks(database);
     RowClocks.Cursor snapshotClocks = new RowClocks(snapshot).openCursor(table);
     try (SqlTableWriter rows = new SqlTableWriter(database, table);
@@ -49,7 +52,7 @@ public final class SnapshotConflicts {
           detector,
           clock -> {
             RowState change = snapshotClocks.findClock(clock.key());
-            if (clock.equals(change)) {
+            if (clock.equals(change) || !subscription.containsRow(table, clock.key())) {
               return;
             }
             RowState unsealedEdits = unsealedRows.findEdits(table, clock.key());

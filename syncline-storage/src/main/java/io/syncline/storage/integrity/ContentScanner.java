@@ -2,6 +2,7 @@ package io.syncline.storage.integrity;
 
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.ValueCodec;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -11,9 +12,10 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
-import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.row.SubscribedRows;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -42,6 +44,7 @@ public final class ContentScanner {
   private final long collectedClock;
   private final Consumer<Entry> consumer;
   private final ByteWriter writer = new ByteWriter();
+  private Subscription subscription = Subscription.ALL;
   private long maxByteCount;
   private long byteCount;
   private RowKey lastKey = RowKey.MINIMUM;
@@ -58,6 +61,12 @@ public final class ContentScanner {
     this.database = database;
     this.collectedClock = collectedClock;
     this.consumer = consumer;
+  }
+
+  /** Omits the rows outside {@code subscription}. */
+  public ContentScanner setSubscription(Subscription subscription) {
+    this.subscription = subscription;
+    return this;
   }
 
   public long getByteCount() {
@@ -102,15 +111,16 @@ public final class ContentScanner {
     List<Column> keyColumns = table.getKeyColumns();
     List<Column> columns =
         Stream.concat(keyColumns.stream(), table.getCellColumns().stream()).toList();
-    List<Column> sortColumns = listInIndexOrder(table);
+    List<Column> sortColumns = listInIndexOrder(database, table);
     String keyNames = joinColumns(sortColumns, ContentScanner::quoteName);
     String keyParameters = joinColumns(sortColumns, column -> "? COLLATE " + column.keyCollation());
     StringBuilder sql =
         new StringBuilder(
             Text.format(
-                "SELECT %s FROM main.%s AS t WHERE 1",
+                "SELECT %s FROM main.%s AS t WHERE %s",
                 joinColumns(columns, ContentScanner::quoteName),
-                SqlText.quoteIdentifier(table.getName())));
+                SqlText.quoteIdentifier(table.getName()),
+                new SubscribedRows(table, subscription).formatCondition()));
     List<Value> parameters = new ArrayList<>(listKeyValues(table, afterKey, sortColumns));
     if (!parameters.isEmpty()) {
       sql.append(Text.format(" AND (%s) > (%s)", keyNames, keyParameters));
@@ -143,7 +153,7 @@ public final class ContentScanner {
   }
 
   /** A migration can reorder the primary key, and the catalog keeps the original order. */
-  private List<Column> listInIndexOrder(Table table) {
+  static List<Column> listInIndexOrder(Database database, Table table) {
     List<String> names =
         database.queryList(
             "SELECT name FROM pragma_table_info(?, 'main') WHERE pk ORDER BY pk",
@@ -164,9 +174,9 @@ public final class ContentScanner {
   }
 
   private void scanClocks(Table table, RowKey afterKey, @Nullable RowKey endKey) {
-    new RowClocks(database)
+    new SubscribedRows(table, subscription)
         .forEachClock(
-            table,
+            database,
             afterKey,
             clock -> {
               if (endKey != null && clock.key().compareTo(endKey) > 0) {
@@ -200,8 +210,9 @@ public final class ContentScanner {
   }
 
   /**
-   * Passes, a part at a time, the rows that differ between two files at one schema version. Both
-   * are on a read snapshot. It stops after {@code byteLimit} bytes of {@code database}.
+   * Passes, a part at a time, the rows that differ in the common partitions of two files at one
+   * schema version. Both are on a read snapshot. It stops after {@code byteLimit} bytes of {@code
+   * database}.
    */
   public static void forEachDifferingPart(
       Database database,
@@ -210,33 +221,18 @@ public final class ContentScanner {
       ScanPosition start,
       long byteLimit,
       Consumer<Set<RowReference>> consumer) {
-    forEachDifferingPart(
-        database,
-        catalog.getLiveTables(),
-        other,
-        catalog.getLiveTables(),
-        start,
-        byteLimit,
-        consumer);
-  }
-
-  /** For files at two schema versions. The lists must have the same table ids and keys. */
-  public static void forEachDifferingPart(
-      Database database,
-      List<Table> tables,
-      Database other,
-      List<Table> otherTables,
-      ScanPosition start,
-      long byteLimit,
-      Consumer<Set<RowReference>> consumer) {
+    List<Table> tables = catalog.getLiveTables();
     ScanPosition position = start;
+    Subscription subscription = new PartitionStore(database).getSubscription();
+    Subscription otherSubscription = new PartitionStore(other).getSubscription();
     long remaining = byteLimit;
     while (remaining > 0 && !position.equals(ScanPosition.END)) {
-      Part part = scanPart(database, tables, position, ScanPosition.END, PART_BYTES);
-      Part otherPart = scanPart(other, otherTables, position, part.end(), 2L * PART_BYTES);
+      Part part =
+          scanPart(database, otherSubscription, tables, position, ScanPosition.END, PART_BYTES);
+      Part otherPart = scanPart(other, subscription, tables, position, part.end(), 2L * PART_BYTES);
       ScanPosition end = otherPart.end();
       if (!end.equals(part.end())) {
-        part = scanPart(database, tables, position, end, Long.MAX_VALUE);
+        part = scanPart(database, otherSubscription, tables, position, end, Long.MAX_VALUE);
       }
       remaining -= part.byteCount();
       Set<RowReference> rows = new TreeSet<>();
@@ -254,9 +250,15 @@ public final class ContentScanner {
   private record Part(Set<Entry> entries, ScanPosition end, long byteCount) {}
 
   private static Part scanPart(
-      Database database, List<Table> tables, ScanPosition start, ScanPosition end, long byteLimit) {
+      Database database,
+      Subscription subscription,
+      List<Table> tables,
+      ScanPosition start,
+      ScanPosition end,
+      long byteLimit) {
     Set<Entry> entries = new HashSet<>();
-    ContentScanner scanner = new ContentScanner(database, Long.MAX_VALUE, entries::add);
+    ContentScanner scanner =
+        new ContentScanner(database, Long.MAX_VALUE, entries::add).setSubscription(subscription);
     ScanPosition reached = scanner.scanTables(tables, start, end, byteLimit);
     return new Part(entries, reached, scanner.getByteCount());
   }

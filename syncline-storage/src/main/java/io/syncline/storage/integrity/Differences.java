@@ -6,11 +6,14 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,8 +40,8 @@ public final class Differences {
 
   /**
    * {@code repaired_millis} is 0 while a difference is unresolved, and -1 if it is only suspected.
-   * It is -2 in a record of {@link HeldValues}, and -3 (unresolved) or -4 (repaired) in the listing
-   * of their row.
+   * It is -2 in a record of {@link DisputedValueStore}, and -3 (unresolved) or -4 (repaired) in the
+   * listing of their row.
    */
   public static void createTables(Database database) {
     database.executeScript(
@@ -135,6 +138,42 @@ public final class Differences {
     return listRows(catalog.getLiveTables(), -1, 0);
   }
 
+  /** Returns the other site of each unresolved row, and an empty name for each suspected row. */
+  public Map<RowReference, String> readUnresolvedSiteNames() {
+    Map<RowReference, String> names = new HashMap<>();
+    database.forEachRow(
+        "SELECT table_id, row_key, iif(repaired_millis = 0, other_site, '') FROM _syncline_difference WHERE repaired_millis IN (-1, 0)",
+        row ->
+            names.put(
+                new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))),
+                row.getString(2)));
+    return names;
+  }
+
+  /**
+   * Returns the latest repaired rows of live tables that {@link #describeRepairs} counts, each with
+   * the time of its finding.
+   */
+  public Map<RowReference, Long> readRepairTimes(
+      Catalog catalog, long sinceMillis, int maxRowCount) {
+    Map<RowReference, Long> times = new TreeMap<>();
+    database.forEachRow(
+        "SELECT table_id, row_key, found_millis FROM _syncline_difference WHERE repaired_millis >= max(?, 1) OR repaired_millis = ? ORDER BY found_millis DESC LIMIT ?",
+        row ->
+            times.putIfAbsent(
+                new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))), row.getLong(2)),
+        sinceMillis,
+        REPAIRED_HELD_ROW_STATE,
+        maxRowCount);
+    times
+        .keySet()
+        .removeIf(
+            row ->
+                catalog.getLiveTables().stream()
+                    .noneMatch(table -> table.getId() == row.tableId()));
+    return times;
+  }
+
   private List<RowReference> listRows(
       List<Table> tables, long minRepairedMillis, long maxRepairedMillis) {
     Set<Integer> tableIds = tables.stream().map(Table::getId).collect(Collectors.toSet());
@@ -193,7 +232,7 @@ public final class Differences {
         .map(
             first ->
                 Text.format(
-                    "this site differs from a depot in %s (first in table %s at key %.200s), and no log or other site shows which is right; see the view syncline_differences, then run 'syncline compare DIR --keep site' or '--keep depot'",
+                    "this site differs from a depot in %s (first in table %s at key %.200s), and no log or other site shows which is right; see the view syncline_differences, then run 'syncline compare DIR --keep site' or '--keep depot', with --depot and the address of its other_site",
                     formatRowCount(rows.size()),
                     catalog.getTable(first.tableId()).getName(),
                     first.key()));

@@ -3,8 +3,10 @@ package io.syncline.storage.integrity;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.MissedEditStore;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,6 +127,8 @@ public final class FileWarnings {
                     row.getString(0))),
         OVERSIZED_EDIT_PREFIX,
         nowMillis - WARNING_MILLIS);
+    warnings.addAll(new LateEditQueue(database).listClosings(nowMillis - WARNING_MILLIS));
+    MissedEditStore.findWarning(database).ifPresent(warnings::add);
     new Differences(database).describeRepairs(nowMillis - WARNING_MILLIS).ifPresent(warnings::add);
     return warnings;
   }

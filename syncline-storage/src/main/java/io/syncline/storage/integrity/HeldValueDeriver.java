@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Applies the migrations that have transformed a column to its {@link HeldValues}. */
+/** Applies the migrations that have transformed a column to its {@link DisputedValueStore}. */
 final class HeldValueDeriver {
   private HeldValueDeriver() {}
 

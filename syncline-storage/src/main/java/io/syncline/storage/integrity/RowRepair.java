@@ -14,7 +14,10 @@ public record RowRepair(
   public enum Action {
     /** Stores the other site's version, and lists the replaced one. */
     REPLACE,
-    /** Stores the other site's version, and adds the replaced values to the {@link HeldValues}. */
+    /**
+     * Stores the other site's version, and adds the replaced values to the {@link
+     * DisputedValueStore}.
+     */
     HOLD,
     /** Updates the listing of the row's held values. */
     REVIEW_HELD,

@@ -1,9 +1,9 @@
 package io.syncline.storage.integrity;
 
 import io.syncline.core.sql.SqlText;
-import io.syncline.storage.schema.definition.VersionDependentIndexes;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.schema.VersionDependentIndexes;
 import java.util.List;
 import java.util.Optional;
 
@@ -49,6 +49,14 @@ public final class TableCheck {
       }
       throw e;
     }
+  }
+
+  /**
+   * Returns whether {@code defect}, from {@link #findDefect}, is a mismatch between a table and an
+   * index.
+   */
+  public static boolean isIndexDefect(String defect) {
+    return defect.contains(" index ") || defect.startsWith("index ");
   }
 
   private static boolean isEntryMismatch(String defect, String indexName) {

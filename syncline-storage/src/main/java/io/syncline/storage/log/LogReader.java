@@ -1,7 +1,7 @@
 package io.syncline.storage.log;
 
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +51,9 @@ public final class LogReader {
   public long countBytes(List<Interval> intervals) {
     long byteCount = 0;
     for (Interval interval : intervals) {
+      if (interval.isEmpty()) {
+        continue;
+      }
       long startByte = queryNextRecord("start_byte", interval.streamId(), interval.startOffset());
       long endByte = queryNextRecord("end_byte", interval.streamId(), interval.endOffset() - 1);
       byteCount += Math.max(0, endByte - startByte);

@@ -2,12 +2,15 @@ package io.syncline.storage.log;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 
 /** Creates the tables of {@code log.db} and checks their format version. */
 final class LogSchema {
-  /** Version 2 adds packed records and the table packed_stream. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Version 2 adds packed records and the table packed_stream, and version 3 {@link
+   * #VERSION_3_SQL}.
+   */
+  private static final int FORMAT_VERSION = 3;
 
   /**
    * A stream's records cover floor_offset to head_offset without a gap. Records outside those
@@ -44,17 +47,40 @@ final class LogSchema {
         site_id INTEGER PRIMARY KEY, wall_millis INTEGER NOT NULL, offset_millis INTEGER NOT NULL);
       """;
 
+  /**
+   * Adds partitions and the checkpoints of {@link LogVectors}. checkpoint_bytes is the retained
+   * size of a stream that is unchanged since the checkpoints, and byte_count their sum.
+   */
+  private static final String VERSION_3_SQL =
+      """
+      ALTER TABLE stream ADD partition_id INTEGER NOT NULL DEFAULT 0;
+      ALTER TABLE stream ADD checkpoint_bytes INTEGER;
+      CREATE INDEX changed_stream ON stream(partition_id) WHERE checkpoint_bytes IS NULL;
+      CREATE TABLE checkpoint(id INTEGER PRIMARY KEY, entries BLOB NOT NULL);
+      CREATE TABLE partition_checkpoint(partition_id INTEGER PRIMARY KEY,
+        heads_id INTEGER NOT NULL, floors_id INTEGER NOT NULL, byte_count INTEGER NOT NULL);
+      CREATE TRIGGER stream_change AFTER UPDATE OF floor_offset, head_offset, batch_end_offset ON stream
+      WHEN old.checkpoint_bytes NOT NULL BEGIN
+        UPDATE stream SET checkpoint_bytes = NULL WHERE stream_id = old.stream_id;
+        UPDATE partition_checkpoint SET byte_count = byte_count - old.checkpoint_bytes
+        WHERE partition_id = old.partition_id;
+      END;
+      """;
+
   private LogSchema() {}
 
   static void prepareTables(Database database) {
     long formatVersion = database.queryLong("PRAGMA user_version");
-    // Release 0.2.0 wrote this version without refused_clock and refused_device.
-    if (formatVersion < FORMAT_VERSION
-        || (formatVersion == FORMAT_VERSION
-            && database.queryLong("SELECT 1 FROM sqlite_schema WHERE name = 'refused_device'")
-                == 0)) {
+    if (formatVersion < FORMAT_VERSION) {
       database.runInTransaction(
-          () -> database.executeScript(TABLES + "PRAGMA user_version = " + FORMAT_VERSION));
+          () -> {
+            // Another process may have upgraded it.
+            if (database.queryLong("PRAGMA user_version") < FORMAT_VERSION) {
+              database.executeScript(
+                  TABLES + VERSION_3_SQL + "PRAGMA user_version = " + FORMAT_VERSION);
+            }
+          });
+
     } else if (formatVersion != FORMAT_VERSION) {
       throw new SynclineException(
           Text.format(

@@ -1,8 +1,8 @@
 package io.syncline.storage.log;
 
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import java.time.Duration;
 
 /** Deletes old ranges, in bounded steps. */
@@ -41,13 +41,19 @@ public final class LogTruncator {
     return database.callInTransaction(
         () -> {
           Step step = new Step(ageMillis);
-          limit.getOffsets().forEach(step::truncateStream);
+          for (Interval retained : new LogVectors(database).readStartOffsets().listMissing(limit)) {
+            step.truncateStream(retained.streamId(), retained.endOffset());
+          }
           return step.recordCount;
         });
   }
 
-  /** Shrinks the file if most of it is free. Call it outside a transaction. */
+  /**
+   * Stores due checkpoints, and shrinks the file if most of it is free. Call it outside a
+   * transaction.
+   */
   public void reclaimSpace() {
+    new LogVectors(database).storeCheckpointsIfDue();
     long freePageCount = database.queryLong("PRAGMA freelist_count");
     if (freePageCount * database.queryLong("PRAGMA page_size") > MIN_RECLAIMED_BYTES
         && freePageCount > database.queryLong("PRAGMA page_count") / 10 * 9) {

@@ -14,6 +14,7 @@ import java.util.List;
  * @param signature the depot's signature of {@link #encodeSignedContent}
  */
 public record Range(
+    int partitionId,
     long streamId,
     long startOffset,
     Hash previousHash,
@@ -21,7 +22,10 @@ public record Range(
     Hash endHash,
     ByteString signature) {
 
-  /** Creates a range, computing {@code endHash}. The caller verifies or replaces the signature. */
+  /**
+   * Creates a range of partition 0, computing {@code endHash}. The caller verifies or replaces the
+   * signature.
+   */
   public static Range create(
       long streamId,
       long startOffset,
@@ -29,11 +33,17 @@ public record Range(
       List<Entry> entries,
       ByteString signature) {
     Hash endHash = Entry.extendChain(previousHash, entries);
-    return new Range(streamId, startOffset, previousHash, entries, endHash, signature);
+    return new Range(0, streamId, startOffset, previousHash, entries, endHash, signature);
+  }
+
+  public Range withPartition(int newPartitionId) {
+    return new Range(
+        newPartitionId, streamId, startOffset, previousHash, entries, endHash, signature);
   }
 
   public Range replaceSignature(ByteString newSignature) {
-    return new Range(streamId, startOffset, previousHash, entries, endHash, newSignature);
+    return new Range(
+        partitionId, streamId, startOffset, previousHash, entries, endHash, newSignature);
   }
 
   public long getEndOffset() {
@@ -50,10 +60,13 @@ public record Range(
     return PackedEntries.countEdits(entries);
   }
 
-  /** Returns the stream id, the end offset and the end hash, big-endian. */
+  /** Returns the stream id, the end offset, the end hash and any partition id but 0, big-endian. */
   public byte[] encodeSignedContent() {
-    ByteBuffer content = ByteBuffer.allocate(2 * Long.BYTES + Hash.BYTE_COUNT);
-    return content.putLong(streamId).putLong(getEndOffset()).put(endHash.toBytes()).array();
+    ByteBuffer content =
+        ByteBuffer.allocate(
+            2 * Long.BYTES + Hash.BYTE_COUNT + (partitionId == 0 ? 0 : Integer.BYTES));
+    content.putLong(streamId).putLong(getEndOffset()).put(endHash.toBytes());
+    return (partitionId == 0 ? content : content.putInt(partitionId)).array();
   }
 
   /** Returns the suffix from {@code offset}, which must lie in this range. */
@@ -64,7 +77,7 @@ public record Range(
     }
     Hash hash = Entry.extendChain(previousHash, entries.subList(0, skippedCount));
     List<Entry> rest = entries.subList(skippedCount, entries.size());
-    return new Range(streamId, offset, hash, rest, endHash, signature);
+    return new Range(partitionId, streamId, offset, hash, rest, endHash, signature);
   }
 
   /** Returns the offset after the last entry that ends a batch, or 0 if there is none. */
@@ -91,6 +104,7 @@ public record Range(
     Range first = ranges.get(0);
     Range last = ranges.get(ranges.size() - 1);
     return new Range(
+        first.partitionId,
         first.streamId,
         first.startOffset,
         first.previousHash,

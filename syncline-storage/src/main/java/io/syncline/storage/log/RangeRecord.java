@@ -11,11 +11,13 @@ import java.util.zip.CRC32C;
 /**
  * The stored form of a range, big-endian: CRC-32C u32 of all later bytes, stream id u64, start
  * offset u64, previous hash (16 bytes), end hash (16 bytes), the signature preceded by its varint
- * length, and the entries. If the stream id has its top bit set, they are {@link PackedEntries}.
+ * length, and the entries. If the stream id has its top bit set, they are {@link PackedEntries}. If
+ * the start offset has, a varint partition id follows that offset.
  */
 final class RangeRecord {
   private static final int CHECKSUM_BYTES = Integer.BYTES;
   private static final long PACKED_FLAG = Long.MIN_VALUE;
+  private static final long PARTITION_FLAG = Long.MIN_VALUE;
 
   private RangeRecord() {}
 
@@ -25,7 +27,11 @@ final class RangeRecord {
     writer.writeFixed(0, CHECKSUM_BYTES);
     writer.writeFixed(
         range.streamId() | (entries instanceof PackedEntries ? PACKED_FLAG : 0), Long.BYTES);
-    writer.writeFixed(range.startOffset(), Long.BYTES);
+    writer.writeFixed(
+        range.startOffset() | (range.partitionId() != 0 ? PARTITION_FLAG : 0), Long.BYTES);
+    if (range.partitionId() != 0) {
+      writer.writeVarint(range.partitionId());
+    }
     writer.writeBytes(range.previousHash().toBytes());
     writer.writeBytes(range.endHash().toBytes());
     writer.writeSizedBytes(range.signature().toByteArray());
@@ -53,7 +59,9 @@ final class RangeRecord {
     ByteReader reader = new ByteReader(encoded);
     reader.readFixed(CHECKSUM_BYTES);
     long storedStreamId = reader.readFixed(Long.BYTES);
-    long startOffset = reader.readFixed(Long.BYTES);
+    long storedOffset = reader.readFixed(Long.BYTES);
+    long startOffset = storedOffset & ~PARTITION_FLAG;
+    int partitionId = storedOffset == startOffset ? 0 : reader.readInt("partitionId");
     Hash previousHash = Hash.read(reader);
     Hash endHash = Hash.read(reader);
     ByteString signature = ByteString.copyFrom(reader.readSizedBytes());
@@ -61,7 +69,8 @@ final class RangeRecord {
         (storedStreamId & PACKED_FLAG) != 0
             ? PackedEntries.readEntries(reader)
             : Entry.readEntries(reader);
-    Range range = new Range(streamId, startOffset, previousHash, entries, endHash, signature);
+    Range range =
+        new Range(partitionId, streamId, startOffset, previousHash, entries, endHash, signature);
     if ((storedStreamId & ~PACKED_FLAG) != streamId
         || offset < startOffset
         || offset >= range.getEndOffset()) {

@@ -2,8 +2,8 @@ package io.syncline.storage.log;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

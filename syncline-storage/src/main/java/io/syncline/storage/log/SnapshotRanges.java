@@ -1,10 +1,13 @@
 package io.syncline.storage.log;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.core.time.Clock;
-import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries signed ranges inside a snapshot file. A site can hand only ranges back to a depot that
@@ -21,15 +24,24 @@ public final class SnapshotRanges {
 
   /**
    * Adds to a finished snapshot the ranges that it reflects and that are recent or not replicated.
+   *
+   * @param isOmitted each stream starts after its last such batch; null to omit none
    */
   public static void addRanges(
-      Path snapshotFile, StreamLog log, VersionVector replicated, Clock clock) {
+      Path snapshotFile,
+      StreamLog log,
+      VersionVector replicated,
+      @Nullable Predicate<Batch> isOmitted,
+      Clock clock) {
     VersionVector start =
         replicated.intersectWith(log.getReader().findRecentStart(RECENT_BYTES, log.getHeads()));
     start.advanceTo(log.getLogStartOffsets());
     try (Database snapshot = Database.open(snapshotFile, clock)) {
       snapshot.executeScript("PRAGMA synchronous = OFF"); // No snapshot is served after a restart.
-      VersionVector applied = new VersionVector(new AppliedBatches(snapshot).getVector());
+      VersionVector applied = new AppliedVectorStore(snapshot).readVector();
+      if (isOmitted != null) {
+        skipOmittedBatches(log, start, applied, isOmitted);
+      }
       snapshot.runInTransaction(
           () ->
               start
@@ -64,6 +76,42 @@ public final class SnapshotRanges {
   /** Call once the import is durable. */
   public static void deleteRanges(Database database) {
     database.runInTransaction(() -> database.executeScript("DROP TABLE IF EXISTS " + TABLE));
+  }
+
+  /**
+   * A signature covers the end of a record, so a range can lose its start but not its end. A stream
+   * is therefore omitted if its last record goes on after {@code applied} with such a batch.
+   */
+  private static void skipOmittedBatches(
+      StreamLog log, VersionVector start, VersionVector applied, Predicate<Batch> isOmitted) {
+    for (Interval interval : start.listMissing(applied)) {
+      long streamId = interval.streamId();
+      long endOffset =
+          log.getReader()
+              .readRange(interval.skipTo(interval.endOffset() - 1), 0)
+              .map(Range::getEndOffset)
+              .orElse(interval.endOffset());
+      BatchCursor cursor =
+          log.getReader()
+              .openBatchCursor(
+                  List.of(
+                      new Interval(streamId, interval.startOffset(), log.getHeadOffset(streamId))));
+      // The cursor skips the fragments of a batch that starts earlier.
+      boolean isUnexamined =
+          log.getReader()
+              .readRange(interval, 0)
+              .filter(range -> !range.entries().get(0).isFirst())
+              .isPresent();
+      long offset = interval.startOffset();
+      while (offset < endOffset) {
+        LoggedBatch batch = cursor.readNextBatch();
+        offset = batch == null ? endOffset : batch.endOffset();
+        if (batch == null || isUnexamined || isOmitted.test(Batch.decode(batch.encoded()))) {
+          start.setHead(applied.getHead(streamId).withOffset(offset));
+        }
+        isUnexamined = false;
+      }
+    }
   }
 
   private static void copyInterval(LogReader reader, Interval interval, Database snapshot) {

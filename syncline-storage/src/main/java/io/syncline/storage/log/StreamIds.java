@@ -1,5 +1,6 @@
 package io.syncline.storage.log;
 
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,13 +15,28 @@ public final class StreamIds {
   private static final int DEPOT_SHIFT = 45;
   private static final long MAX_GENERATION = (1 << (DEPOT_SHIFT - GENERATION_SHIFT)) - 1;
 
+  /**
+   * Partitions start at different generations, so that few streams differ only in the random bits.
+   */
+  private static final int FIRST_GENERATION_COUNT = 1024;
+
   private StreamIds() {}
 
-  /** Returns an id that is not in {@code knownStreams} and follows the depot's ids in it. */
+  /** Creates the id of a stream of partition 0. */
   public static long createStreamId(
       int depotId, VersionVector knownStreams, RandomGenerator random) {
-    long generation = 0;
-    for (long streamId : knownStreams.getStreamIds()) {
+    return createStreamId(depotId, 0, knownStreams, random);
+  }
+
+  /**
+   * Returns an id that is not in {@code knownStreams} and follows the depot's ids in {@code
+   * partitionId}.
+   */
+  public static long createStreamId(
+      int depotId, int partitionId, VersionVector knownStreams, RandomGenerator random) {
+    long generation = partitionId % FIRST_GENERATION_COUNT;
+    for (long streamId :
+        knownStreams.restrictTo(Set.of(partitionId)).selectNewestStreams().getStreamIds()) {
       if (getDepotId(streamId) == depotId) {
         generation = Math.min(MAX_GENERATION, (streamId >>> GENERATION_SHIFT & MAX_GENERATION) + 1);
       }
@@ -35,6 +51,11 @@ public final class StreamIds {
 
   public static int getDepotId(long streamId) {
     return (int) (streamId >>> DEPOT_SHIFT);
+  }
+
+  /** Returns the least possible id of a stream of {@code depotId}. */
+  static long getFirstId(int depotId) {
+    return (long) depotId << DEPOT_SHIFT;
   }
 
   /** Formats an id for messages, as {@code depot/rest}. */

@@ -1,17 +1,21 @@
 package io.syncline.storage.log;
 
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.Envelope;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.time.Clock;
 import io.syncline.core.time.Uptime;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +31,16 @@ public final class StreamLog implements AutoCloseable {
   private final Database database;
   private final Clock clock;
   private final Set<Long> changedStreamIds = new TreeSet<>();
+  private final LogVectors vectors;
+
   private long lastDataVersion = -1;
+  private boolean hasNewStream;
+  private boolean isCheckpointDeferred;
 
   private StreamLog(Database database, Clock clock) {
     this.database = database;
     this.clock = clock;
+    vectors = new LogVectors(database);
   }
 
   /** Opens {@code file}, creating it if it is missing. */
@@ -74,35 +83,51 @@ public final class StreamLog implements AutoCloseable {
 
   /** Returns the offset up to which this site has, or has had, each stream. */
   public VersionVector getHeads() {
-    return readVector("SELECT stream_id, head_offset FROM stream");
+    return vectors.readHeads();
   }
 
   /**
-   * Returns the head of every stream that any connection may have changed since the last call. The
-   * cost follows the changes unless another connection has written.
+   * The heads that may have changed.
+   *
+   * @param allHeads null unless another connection has written
    */
-  public Map<Long, Long> readChangedHeads() {
-    Map<Long, Long> heads = new TreeMap<>();
+  public record HeadChanges(@Nullable VersionVector allHeads, List<StreamHead> ownChanges) {}
+
+  /**
+   * Returns the changes since the last call. Call it after a commit; it also stores due
+   * checkpoints.
+   */
+  public HeadChanges readChangedHeads() {
     long dataVersion = database.queryLong("PRAGMA data_version");
-    if (dataVersion != lastDataVersion) {
-      database.forEachRow(
-          "SELECT stream_id, head_offset FROM stream",
-          row -> heads.put(row.getLong(0), row.getLong(1)));
+    // A download of many streams ends before the checkpoints are rewritten.
+    if (!hasNewStream && (isCheckpointDeferred || dataVersion != lastDataVersion)) {
+      vectors.storeCheckpointsIfDue();
     }
-    changedStreamIds.forEach(streamId -> heads.put(streamId, getHeadOffset(streamId)));
+    isCheckpointDeferred = hasNewStream;
+    hasNewStream = false;
+
+    List<StreamHead> ownChanges = new ArrayList<>();
+    for (long streamId : changedStreamIds) {
+      database.forEachRow(
+          "SELECT partition_id, head_offset FROM stream WHERE stream_id = ?",
+          row -> ownChanges.add(new StreamHead(row.getInt(0), streamId, row.getLong(1))),
+          streamId);
+    }
+    HeadChanges changes =
+        new HeadChanges(dataVersion != lastDataVersion ? getHeads() : null, ownChanges);
     changedStreamIds.clear();
     lastDataVersion = dataVersion;
-    return heads;
+    return changes;
   }
 
   /** Returns the heads without the trailing fragments of incomplete batches. */
   public VersionVector getBatchHeads() {
-    return readVector("SELECT stream_id, batch_end_offset FROM stream");
+    return vectors.readBatchHeads();
   }
 
   /** Returns the oldest offset of each stream that can still be read. */
   public VersionVector getLogStartOffsets() {
-    return readVector("SELECT stream_id, floor_offset FROM stream");
+    return vectors.readStartOffsets();
   }
 
   public long getHeadOffset(long streamId) {
@@ -119,9 +144,19 @@ public final class StreamLog implements AutoCloseable {
         && getHeadOffset(interval.streamId()) >= interval.endOffset();
   }
 
+  /** Passes each retained batch within {@code endOffsets}, a released one without its envelope. */
+  public void forEachBatch(VersionVector endOffsets, Consumer<Batch> consumer) {
+    BatchCursor cursor = getReader().openBatchCursor(getLogStartOffsets().listMissing(endOffsets));
+    for (LoggedBatch batch = cursor.readNextBatch();
+        batch != null;
+        batch = cursor.readNextBatch()) {
+      consumer.accept(Envelope.unwrapRelease(Batch.decode(batch.encoded())));
+    }
+  }
+
   /** Returns the approximate size of the ranges that can be read. */
   public long countRetainedBytes() {
-    return getReader().countBytes(getLogStartOffsets().listMissing(getHeads()));
+    return vectors.countRetainedBytes();
   }
 
   /**
@@ -138,6 +173,7 @@ public final class StreamLog implements AutoCloseable {
             return 0;
           }
           Range suffix = selectContinuation(range, head);
+          hasNewStream |= head.offset() == 0;
           insertRange(suffix, head.byteCount());
           linkLaterRecords(range.streamId());
           return suffix.entries().size();
@@ -145,21 +181,28 @@ public final class StreamLog implements AutoCloseable {
   }
 
   /**
-   * Moves a stream's floor and head to {@code offset}, for a site whose {@code data.db} has the
+   * Moves a stream's floor and head to {@code head}, for a site whose {@code data.db} has the
    * entries before it. Records after it are kept, and count again once they adjoin.
    */
-  public void restartStream(long streamId, long offset) {
+  public void restartStream(StreamHead head) {
+    hasNewStream = true;
     database.runInTransaction(
         () -> {
           database.execute(
               """
-              INSERT INTO stream(stream_id, floor_offset, head_offset, batch_end_offset)
-              VALUES(?1, ?2, ?2, ?2) ON CONFLICT DO UPDATE
+              INSERT INTO stream(stream_id, floor_offset, head_offset, batch_end_offset, partition_id)
+              VALUES(?1, ?2, ?2, ?2, ?3) ON CONFLICT DO UPDATE
               SET floor_offset = ?2, head_offset = ?2, batch_end_offset = ?2, head_hash = NULL""",
-              streamId,
-              offset);
-          linkLaterRecords(streamId);
+              head.streamId(),
+              head.offset(),
+              head.partitionId());
+          linkLaterRecords(head.streamId());
         });
+  }
+
+  /** Like {@link #restartStream(StreamHead)}, for a stream of this log or of partition 0. */
+  public void restartStream(long streamId, long offset) {
+    restartStream(new StreamHead(0, streamId, offset));
   }
 
   /**
@@ -200,18 +243,19 @@ public final class StreamLog implements AutoCloseable {
   }
 
   /**
-   * Moves a stream's head to at least {@code offset}, for a site whose {@code data.db} has the
+   * Moves a stream's head to at least {@code target}, for a site whose {@code data.db} has the
    * entries before it. The floor rises only as far as records are missing.
    */
-  public void skipStream(long streamId, long offset) {
+  public void skipStream(StreamHead target) {
+    long streamId = target.streamId();
     database.runInTransaction(
         () -> {
           long headOffset = getHeadOffset(streamId);
-          long logStartOffset = offset;
+          long logStartOffset = target.offset();
           while (logStartOffset > headOffset) {
             long startOffset = getReader().findRecordStart(streamId, logStartOffset - 1);
             if (startOffset >= logStartOffset) {
-              restartStream(streamId, logStartOffset);
+              restartStream(target.withOffset(logStartOffset));
               return;
             }
             logStartOffset = startOffset;
@@ -240,6 +284,27 @@ public final class StreamLog implements AutoCloseable {
         });
   }
 
+  /** Deletes the streams outside {@code subscription}, with their records. */
+  public void retainPartitions(Subscription subscription) {
+    if (subscription.isAll()) {
+      return;
+    }
+    for (int partitionId : getHeads().getPartitions().keySet()) {
+      if (!subscription.contains(partitionId)) {
+        database.runInTransaction(
+            () ->
+                database.executeScript(
+                    Text.format(
+                        """
+            DELETE FROM stream_range WHERE stream_id IN (SELECT stream_id FROM stream WHERE partition_id = %1$d);
+            DELETE FROM stream WHERE partition_id = %1$d;
+            DELETE FROM partition_checkpoint WHERE partition_id = %1$d""",
+                        partitionId)));
+        lastDataVersion = -1; // The next readChangedHeads returns all heads.
+      }
+    }
+  }
+
   /** Stores a range that need not adjoin the head. It counts once it does. */
   void addDetachedRange(Range range) {
     long streamId = range.streamId();
@@ -250,8 +315,10 @@ public final class StreamLog implements AutoCloseable {
               streamId);
       insertRecord(range, startByte);
       database.execute(
-          "INSERT OR IGNORE INTO stream(stream_id, head_offset, batch_end_offset) VALUES(?, 0, 0)",
-          streamId);
+          "INSERT OR IGNORE INTO stream(stream_id, head_offset, batch_end_offset, partition_id) VALUES(?, 0, 0, ?)",
+          streamId,
+          range.partitionId());
+      hasNewStream = true;
       linkLaterRecords(streamId);
     }
   }
@@ -354,13 +421,14 @@ public final class StreamLog implements AutoCloseable {
     insertRecord(range, startByte);
     database.execute(
         """
-        INSERT INTO stream VALUES(?1, 0, ?2, ?3, ?4, ?5) ON CONFLICT DO UPDATE SET head_offset = ?2,
+        INSERT INTO stream VALUES(?1, 0, ?2, ?3, ?4, ?5, ?6, NULL) ON CONFLICT DO UPDATE SET head_offset = ?2,
           batch_end_offset = max(batch_end_offset, ?3), head_hash = ?4, head_byte = ?5""",
         range.streamId(),
         range.getEndOffset(),
         range.findLastBatchEnd(),
         range.endHash(),
-        startByte + range.countBytes());
+        startByte + range.countBytes(),
+        range.partitionId());
   }
 
   /** Moves the head over the adjoining records that a repair has left beyond it. */
@@ -388,12 +456,6 @@ public final class StreamLog implements AutoCloseable {
             row -> new Head(row.getLong(0), row.isNull(1) ? null : row.getHash(1), row.getLong(2)),
             streamId)
         .orElse(new Head(0, Hash.ZERO, 0));
-  }
-
-  private VersionVector readVector(String sql) {
-    VersionVector vector = new VersionVector();
-    database.forEachRow(sql, row -> vector.setOffset(row.getLong(0), row.getLong(1)));
-    return vector;
   }
 
   /** The end of a stream. The hash is unknown after a snapshot or a repair. */

@@ -5,7 +5,7 @@ import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -22,9 +22,17 @@ public final class UploadStore {
   private final Database database;
   private final Clock clock;
 
+  private int extraUploadCount;
+
   UploadStore(Database database, Clock clock) {
     this.database = database;
     this.clock = clock;
+  }
+
+  /** Lets a site have {@code uploadCount} further uploads, which await the rest of their group. */
+  public UploadStore reserveUploads(int uploadCount) {
+    extraUploadCount = uploadCount;
+    return this;
   }
 
   /** Returns the received byte count of each of a site's uploads, most recently extended first. */
@@ -55,7 +63,7 @@ public final class UploadStore {
     }
     if (storedCount == 0) {
       listUploads(siteId).keySet().stream()
-          .skip(MAX_UPLOADS_PER_SITE - 1)
+          .skip(MAX_UPLOADS_PER_SITE - 1L + extraUploadCount)
           .forEach(hash -> deleteUpload(siteId, hash));
     }
     if (position + data.length > storedCount) {

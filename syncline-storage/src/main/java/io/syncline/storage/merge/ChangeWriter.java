@@ -1,30 +1,41 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Obstacle;
 import io.syncline.core.schema.Table;
+import io.syncline.core.schema.ValidationError;
+import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.file.PlanTooLargeException;
+import io.syncline.storage.batch.LateValueFilter;
 import io.syncline.storage.conflict.ConflictDetector;
-import io.syncline.storage.page.file.PlanTooLargeException;
+import io.syncline.storage.localtrigger.LocalTriggerListener;
+import io.syncline.storage.row.CommitListener;
+import io.syncline.storage.row.ForwardingTableWriter;
 import io.syncline.storage.row.GeneratedValues;
-import io.syncline.storage.row.GroupingTableWriter;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.RowOperation;
 import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.row.SqlTableWriter;
+import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes folded changes to the application's tables within one merge transaction. */
-final class ChangeWriter implements AutoCloseable {
+/**
+ * Writes folded changes to the application's tables within one merge transaction. The changes of
+ * tables that local triggers observe are queued until {@link #flushWrites}.
+ */
+public final class ChangeWriter implements AutoCloseable {
   private static final long MAX_PENDING_DROPPED_BYTES = 8 << 20;
   private static final long MAX_DEFERRED_BYTES = 32 << 20;
 
@@ -34,8 +45,11 @@ final class ChangeWriter implements AutoCloseable {
   private final boolean isDeferred;
   private final InternalRowWriter internalWriter;
   private final List<Runnable> pendingWrites = new ArrayList<>();
-  private Set<Integer> triggeredTableIds = Set.of();
+  private final Set<Integer> queuedTableIds = new HashSet<>();
+  private @Nullable LocalTriggerListener triggerListener;
+  private CommitListener listener = new MergeResult();
   private boolean areUnsealedRowsCurrent;
+
   private @Nullable TableMerger merger;
   private long pendingDroppedBytes;
   private long deferredByteCount;
@@ -66,7 +80,7 @@ final class ChangeWriter implements AutoCloseable {
     }
   }
 
-  ChangeWriter(MergeStores stores, Catalog catalog) {
+  public ChangeWriter(MergeStores stores, Catalog catalog) {
     this(stores, catalog, false);
   }
 
@@ -74,7 +88,7 @@ final class ChangeWriter implements AutoCloseable {
    * With {@code isDeferred}, sealed rows need no write lock until {@link #flushWrites}, and stay on
    * the heap.
    */
-  ChangeWriter(MergeStores stores, Catalog catalog, boolean isDeferred) {
+  public ChangeWriter(MergeStores stores, Catalog catalog, boolean isDeferred) {
     this.isDeferred = isDeferred;
     internalWriter =
         new QueuedRowWriter(new SqlInternalRowWriter(stores.database), this::runOrDefer);
@@ -85,30 +99,99 @@ final class ChangeWriter implements AutoCloseable {
   }
 
   /** Call first if the received rows are another site's row clocks instead of batches. */
-  void enableSnapshotMode() {
+  public void enableSnapshotMode() {
     conflictContext = conflictContext.toSnapshotContext();
   }
 
+  /** Call before the first write. */
+  public void setListener(CommitListener listener) {
+    this.listener = listener;
+  }
+
   /** Call before the first {@link #writeReceivedRows}. */
-  void prepareMerge() {
-    List<Obstacle> drift = stores.schema.findDrift();
+  public void prepareMerge() {
+    List<ValidationError> drift = stores.schema.findDrift();
     if (!drift.isEmpty()) {
       throw new ApplyException("the schema was changed outside a migration: " + drift.get(0));
     }
     stores.outbox.reconcileRows(catalog);
     refreshShadowedRows();
-    triggeredTableIds = stores.getTriggeredTableIds();
   }
 
-  void writeReceivedRows(TableChanges changes) {
+  /** Runs only {@link #prepareMerge}. */
+  public static void prepareMerge(MergeStores stores, CommitListener listener) {
+    try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
+      writer.setListener(listener);
+      writer.prepareMerge();
+    }
+  }
+
+  /** With {@code checksRows}, it can throw a {@link MissingRowException}. */
+  void writeReceivedBatches(List<Batch> batches, boolean checksRows) {
+    foldBatches(batches, changes -> writeReceivedRows(changes, checksRows));
+  }
+
+  /** Records the site's own edits, which the tables already show. */
+  public void writeSealedBatches(List<Batch> batches, boolean recomputesGeneratedValues) {
+    conflictContext = conflictContext.toSealContext(batches);
+    foldBatches(
+        batches,
+        changes -> {
+          writeChanges(changes, tableMerger -> changes.forEachRow(tableMerger::mergeSealedRow));
+          if (recomputesGeneratedValues) {
+            recomputeGeneratedValues(changes);
+          }
+        });
+  }
+
+  public void writeReceivedRows(TableChanges changes) {
+    writeReceivedRows(changes, /* checksRows= */ false);
+  }
+
+  /**
+   * Writes the result of a comparison, which needs no conflict resolution. A null {@code clock}
+   * removes the row's clock.
+   */
+  void writeRepairedRow(
+      Table table, RowKey key, @Nullable RowOperation operation, @Nullable RowState clock) {
+    if (operation != null) {
+      try (TableWriter writer = createTableWriter(table)) {
+        listener.onRowDifference(table, operation, writer);
+        if (!writer.writeRow(RowState.ofUpdate(key, operation.cells()), operation)) {
+          throw new ApplyException(
+              Text.format(
+                  "cannot repair key=%s of table %s: a local_* trigger or unique index rejected the write",
+                  key, table.getName()));
+        }
+      }
+    }
+    RowClocks.Cursor cursor = rowClocks.openCursor(table);
+    if (clock == null) {
+      cursor.removeClock(key);
+    } else {
+      cursor.putClock(clock, true);
+      stores.advanceClock(clock.getMaxClock());
+    }
+    cursor.finish();
+  }
+
+  private void foldBatches(List<Batch> batches, Consumer<TableChanges> consumer) {
+    try (DecodedBatches decoded = stores.createDecodedBatches()) {
+      decoded.selectBatches(stores.selectSubscribed(batches));
+      decoded.foldRows(catalog, consumer);
+    }
+  }
+
+  private void writeReceivedRows(TableChanges changes, boolean checksRows) {
     writeChanges(
         changes,
         tableMerger ->
             changes.forEachRow(
-                (row, unfolded) -> tableMerger.mergeReceivedRow(row, unfolded, getUnsealedRows())));
+                (row, unfolded) ->
+                    tableMerger.mergeReceivedRow(row, unfolded, getUnsealedRows(), checksRows)));
   }
 
-  void recomputeGeneratedValues(TableChanges changes) {
+  private void recomputeGeneratedValues(TableChanges changes) {
     if (!changes.rows().isEmpty()) {
       GeneratedValues.planUpdate(stores.database, changes.table(), changes.rows())
           .ifPresent(
@@ -119,15 +202,12 @@ final class ChangeWriter implements AutoCloseable {
     }
   }
 
-  void writeSealedRows(TableChanges changes) {
-    writeChanges(changes, tableMerger -> changes.forEachRow(tableMerger::mergeSealedRow));
-  }
-
   /**
    * Writes the bookkeeping, which is deferred for the reason in {@link RowClocks}. Call it last.
    */
-  void flushWrites() {
+  public void flushWrites() {
     finishTable();
+    applyQueuedChanges();
     rowClocks.flushBlocks();
     runPendingWrites();
   }
@@ -165,9 +245,8 @@ final class ChangeWriter implements AutoCloseable {
               isDeferred
                   ? rowClocks.openCursor(table, stores.database)
                   : rowClocks.openCursor(table),
-              triggeredTableIds.contains(table.getId())
-                  ? new GroupingTableWriter(stores.database, table)
-                  : new SqlTableWriter(stores.database, table),
+              createTableWriter(table),
+              listener,
               internalWriter,
               (column, row) ->
                   runOrDefer(
@@ -182,6 +261,29 @@ final class ChangeWriter implements AutoCloseable {
     return merger;
   }
 
+  private TableWriter createTableWriter(Table table) {
+    if (isDeferred
+        || stores.getTriggeredTableIds().isEmpty()
+        || !stores.getTriggerSchema().isObserved(table.getName())) {
+      return new SqlTableWriter(stores.database, table);
+    }
+    if (queuedTableIds.contains(table.getId())) {
+      applyQueuedChanges(); // A second pass over the table must read what the first one wrote.
+    }
+    queuedTableIds.add(table.getId());
+    if (triggerListener == null) {
+      triggerListener = stores.createTriggerListener();
+    }
+    return new ForwardingTableWriter(stores.database, table, triggerListener);
+  }
+
+  private void applyQueuedChanges() {
+    if (triggerListener != null) {
+      triggerListener.applyChanges();
+    }
+    queuedTableIds.clear();
+  }
+
   private void finishTable() {
     if (merger != null) {
       merger.finishTable();
@@ -190,7 +292,11 @@ final class ChangeWriter implements AutoCloseable {
   }
 
   private void addDroppedValues(Table table, List<RowState> rows) {
-    pendingWrites.add(() -> stores.dropped.storeValues(table, rows, stores.clock.getEpochMillis()));
+    List<RowState> lateRows =
+        new LateValueFilter(List.of(table), stores.schema, stores.siteId)
+            .selectLateValues(table, rows);
+    pendingWrites.add(
+        () -> stores.dropped.storeValues(table, lateRows, stores.clock.getEpochMillis()));
     pendingDroppedBytes += rows.stream().mapToLong(RowState::estimateHeapBytes).sum();
     if (isDeferred) {
       checkDeferredBytes();

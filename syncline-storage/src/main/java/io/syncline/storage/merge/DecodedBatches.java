@@ -28,7 +28,7 @@ import java.util.function.Consumer;
  * The rows of some batches, decompressed and grouped by table, in bounded memory. The result does
  * not depend on the timing of the executor. Used by one thread at a time.
  */
-final class DecodedBatches implements AutoCloseable {
+public final class DecodedBatches implements AutoCloseable {
   private static final long MAX_HEAP_BYTES =
       Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 10);
   private static final long TASK_BYTES = 1 << 20;
@@ -65,12 +65,12 @@ final class DecodedBatches implements AutoCloseable {
   }
 
   /** Reads {@code batch} and starts decompressing it, unless it was added before. */
-  void addBatch(Batch batch) {
+  public void addBatch(Batch batch) {
     getOrAddIndex(batch);
   }
 
   /** Makes the tables yield the rows of exactly {@code batches}. Call it once, before any fold. */
-  void selectBatches(List<Batch> batches) {
+  public void selectBatches(List<Batch> batches) {
     batches.forEach(batch -> selectedIndexes.set(getOrAddIndex(batch)));
     Map<Integer, SectionBlock> lastBlocks = decodeChunks(pendingChunks);
     pendingChunks.clear();
@@ -91,23 +91,15 @@ final class DecodedBatches implements AutoCloseable {
    * Passes the folded rows by table and key. The keys of a table that exceeds the heap limit
    * restart.
    */
-  void foldRows(Catalog catalog, Consumer<TableChanges> consumer) {
-    foldRows(listTables(catalog), consumer);
+  public void foldRows(Catalog catalog, Consumer<TableChanges> consumer) {
+    listTables(catalog)
+        .forEach(
+            table ->
+                Objects.requireNonNull(inputsByTableId.get(table.getId()))
+                    .foldRows(table, maxHeapBytes / 2, consumer));
   }
 
-  /** Folds in the order of {@code tables}, a permutation of {@link #listTables}. */
-  void foldRows(List<Table> tables, Consumer<TableChanges> consumer) {
-    tables.forEach(
-        table ->
-            Objects.requireNonNull(inputsByTableId.get(table.getId()))
-                .foldRows(table, maxHeapBytes / 2, consumer));
-  }
-
-  boolean hasDeletes(Table table) {
-    return Objects.requireNonNull(inputsByTableId.get(table.getId())).hasDeletes(table);
-  }
-
-  List<Table> listTables(Catalog catalog) {
+  public List<Table> listTables(Catalog catalog) {
     return inputsByTableId.keySet().stream().map(catalog::getTable).toList();
   }
 
@@ -170,8 +162,9 @@ final class DecodedBatches implements AutoCloseable {
     }
     Map<Integer, SectionBlock> blocks = new HashMap<>();
     ByteWriter scratch = new ByteWriter();
+    ByteWriter packed = new ByteWriter();
     entriesByTableId.forEach(
-        (tableId, entries) -> blocks.put(tableId, new SectionBlock(entries, scratch)));
+        (tableId, entries) -> blocks.put(tableId, new SectionBlock(entries, scratch, packed)));
     return blocks;
   }
 

@@ -2,9 +2,13 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.capture.DuplicateTracker;
+import io.syncline.storage.localtrigger.TriggerFilter;
+import io.syncline.storage.localtrigger.TriggerMonitor;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.UnsealedRows;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,7 +18,7 @@ import java.util.function.Supplier;
  * The connection that merges write through. It checks no constraints, does not fsync unless asked,
  * and fires no trigger except those named {@code local_*}.
  */
-final class MergeConnection implements AutoCloseable {
+public final class MergeConnection implements AutoCloseable {
   /**
    * Holds the pages that a batch of 20,000 edits dirties, so that none is spilled and changed
    * again.
@@ -25,10 +29,12 @@ final class MergeConnection implements AutoCloseable {
 
   private final Database database;
   private final TriggerFilter triggerFilter;
+  private final DuplicateTracker duplicates;
 
   MergeConnection(Path file, Clock clock) {
     database = Database.openWithoutSchema(file, clock);
     triggerFilter = new TriggerFilter(database, /* hidesAutoincrement= */ true);
+    duplicates = createDuplicateTracker(database, triggerFilter);
     triggerFilter.refreshSchema();
     database.executeScript(
         "PRAGMA ignore_check_constraints = ON; PRAGMA cache_size = -" + CACHE_KIBIBYTES);
@@ -39,30 +45,32 @@ final class MergeConnection implements AutoCloseable {
     this.database = database;
     // The counters must cover a migration's rows, or a later migration could reuse their keys.
     triggerFilter = new TriggerFilter(database, /* hidesAutoincrement= */ false);
+    duplicates = createDuplicateTracker(database, triggerFilter);
   }
 
   /**
    * Hides the triggers of {@code database}, which is in a write transaction, until it reloads its
    * schema.
    */
-  static MergeConnection joinTransaction(Database database) {
+  public static MergeConnection joinTransaction(Database database) {
     UnsealedRows.createTemporaryTable(database);
     MergeConnection connection = new MergeConnection(database);
     connection.triggerFilter.hideTriggers();
     return connection;
   }
 
-  /** Call after a rollback to a savepoint, which can reload the schema. */
-  void hideTriggers() {
-    triggerFilter.hideTriggers();
+  TriggerMonitor getTriggerMonitor() {
+    return triggerFilter.getMonitor();
   }
 
-  void checkTriggersHidden() {
+  /** Must follow the last write of a joined transaction. It can make the triggers visible again. */
+  public void finishWrites() {
     triggerFilter.checkTriggersHidden();
+    duplicates.exemptDuplicates(() -> readTransactionCount(database));
   }
 
   /** Call before reading outside a transaction. See {@link TriggerFilter#refreshSchema}. */
-  void refreshSchema() {
+  public void refreshSchema() {
     triggerFilter.refreshSchema();
   }
 
@@ -71,12 +79,12 @@ final class MergeConnection implements AutoCloseable {
   }
 
   /** Returns a value that changes with the schema, the row clocks and each merge or seal. */
-  String readChangeToken() {
+  public String readChangeToken() {
     return readChangeToken(0);
   }
 
   /** Returns the token that the next transaction starts with, unless another one precedes it. */
-  String predictChangeToken() {
+  public String predictChangeToken() {
     return readChangeToken(1);
   }
 
@@ -101,16 +109,78 @@ final class MergeConnection implements AutoCloseable {
         row -> row.getString(0));
   }
 
-  <T> T callInTransaction(boolean isDurable, Supplier<T> work) {
-    database.setDurable(isDurable);
+  public void runInTransaction(Durability durability, Runnable work) {
+    callInTransaction(
+        durability,
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
+  public <T> T callInTransaction(Durability durability, Supplier<T> work) {
+    if (!database.isInTransaction() && hasSurplusExemption()) {
+      updateExemptions();
+    }
+    database.setDurable(durability == Durability.SYNCED);
     return database.callInTransaction(
         () -> {
           triggerFilter.hideTriggers();
           new Metadata(database).addToCounter(TRANSACTION_COUNT, 1);
-          T value = triggerFilter.callIgnoringMissingEntries(work);
-          triggerFilter.checkTriggersHidden();
+          T value =
+              getTriggerMonitor()
+                  .callMonitored(() -> triggerFilter.callIgnoringMissingEntries(work));
+          finishWrites();
           return value;
         });
+  }
+
+  public DuplicateTracker getDuplicateTracker() {
+    return duplicates;
+  }
+
+  private static DuplicateTracker createDuplicateTracker(Database database, TriggerFilter filter) {
+    DuplicateTracker tracker =
+        new DuplicateTracker(database, () -> ReplicaSchema.readCatalog(database));
+    filter.setSchemaEditor(tracker::editPrivateSchema);
+    return tracker;
+  }
+
+  /**
+   * Commits the exemption of the pinned keys and the release of all surplus ones, if there are any.
+   * The page writer cannot change the schema, so this precedes and follows its commit.
+   */
+  public void updateExemptions() {
+    if (duplicates.hasPinnedKeys() || duplicates.hasExemptions()) {
+      database.setDurable(false);
+      database.runInTransaction(
+          () -> {
+            triggerFilter.hideTriggers();
+            duplicates.updateExemptions();
+            triggerFilter.hideTriggers();
+          });
+    }
+  }
+
+  /** Ends the pins, and releases the keys whose duplicates the page writer has resolved. */
+  public void releaseExemptions() {
+    boolean hadPinnedKeys = duplicates.hasPinnedKeys();
+    duplicates.unpinKeys();
+    if (hadPinnedKeys || hasSurplusExemption()) {
+      updateExemptions();
+    }
+  }
+
+  /** Detects, without the write lock, that another connection has resolved a duplicate. */
+  private boolean hasSurplusExemption() {
+    if (duplicates.hasIndexes()) {
+      triggerFilter.refreshSchema();
+    }
+    return duplicates.hasExemptions()
+        && database.callInSnapshot(
+            () ->
+                triggerFilter.isCurrent()
+                    && duplicates.hasSurplusExemption(readTransactionCount(database)));
   }
 
   @Override

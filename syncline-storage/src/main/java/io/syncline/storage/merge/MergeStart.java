@@ -1,9 +1,9 @@
 package io.syncline.storage.merge;
 
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.integrity.ReplicaPosition;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.sqlite.Database;
 
 /**
  * The state of a replica for which the batches of one merge were selected, outside the write lock.
@@ -16,7 +16,7 @@ public final class MergeStart {
   private long transactionCount;
 
   /** Rolls back a transaction of a merge whose batches must be selected again. */
-  static final class OutdatedException extends RuntimeException {
+  public static final class OutdatedException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
 
@@ -34,7 +34,7 @@ public final class MergeStart {
   }
 
   /** Call it first in each transaction. Returns the argument for {@link #recordCommit}. */
-  long checkState(Database database) {
+  public long checkState(Database database) {
     long count = MergeConnection.readTransactionCount(database);
     if (count <= transactionCount
         || replacementCount != ReplicaPosition.readReplacementCount(database)
@@ -44,7 +44,7 @@ public final class MergeStart {
     return count;
   }
 
-  void recordCommit(long committedTransactionCount) {
+  public void recordCommit(long committedTransactionCount) {
     transactionCount = committedTransactionCount;
   }
 

@@ -1,22 +1,27 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.partition.Partitions;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.wal.WriteScheduler;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.AwaitedWrites;
-import io.syncline.storage.batch.DiscardedWrites;
+import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.batch.DroppedValues;
-import io.syncline.storage.batch.HeldBatches;
-import io.syncline.storage.batch.MissedEdits;
+import io.syncline.storage.batch.MissedEditStore;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.conflict.ConflictDetector;
+import io.syncline.storage.localtrigger.LocalTriggerListener;
+import io.syncline.storage.localtrigger.LocalTriggerSchema;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.UnsealedRows;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
-import io.syncline.storage.wal.WriteScheduler;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -24,48 +29,46 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of a replica that a merge, a seal or a snapshot join uses, on the merge connection. */
-final class MergeStores {
+public final class MergeStores {
   static final String MAX_CLOCK = "max_clock";
 
-  final MergeConnection connection;
-  final Database database;
-  final int siteId;
-  final Clock clock;
-  final ReplicaSchema schema;
-  final Outbox outbox;
-  final UnsealedRows unsealedRows;
-  final AppliedBatches applied;
-  final HeldBatches held;
-  final AwaitedWrites awaited;
-  final DroppedValues dropped;
-  final MissedEdits missed;
-  final DiscardedWrites discarded;
-  final Metadata metadata;
-  final WriteScheduler scheduler;
-  final StorageExecutors executors;
-  final WriterMode writerMode;
-
-  /** The batches whose rows a seal is writing, and which are not stored yet. */
-  List<Batch> sealingBatches = List.of();
+  public final MergeConnection connection;
+  public final Database database;
+  public final int siteId;
+  public final Clock clock;
+  public final ReplicaSchema schema;
+  public final Outbox outbox;
+  public final UnsealedRows unsealedRows;
+  public final AppliedBatches applied;
+  public final QuarantinedBatchStore held;
+  public final AwaitedWrites awaited;
+  public final DroppedValues dropped;
+  public final MissedEditStore missed;
+  final DiscardedWriteStore discarded;
+  public final Metadata metadata;
+  public final WriteScheduler scheduler;
+  public final StorageExecutors executors;
+  public final WriterMode writerMode;
 
   private final Settings settings;
   private Set<Integer> triggeredTableIds = Set.of();
+  private @Nullable LocalTriggerSchema triggerSchema;
   private long triggerSchemaCookie = -1;
 
   /** What all connections of one replica share. */
-  record Settings(
+  public record Settings(
       int siteId,
       Clock clock,
       WriteScheduler scheduler,
       StorageExecutors executors,
       WriterMode writerMode) {}
 
-  MergeStores(Path file, Settings settings) {
+  public MergeStores(Path file, Settings settings) {
     this(new MergeConnection(file, settings.clock()), settings, null);
     scheduler.registerConnection(database);
   }
 
-  MergeStores(
+  public MergeStores(
       MergeConnection connection, Settings settings, @Nullable UnsealedRows liveUnsealedRows) {
     this.settings = settings;
     scheduler = settings.scheduler();
@@ -79,11 +82,11 @@ final class MergeStores {
     outbox = new Outbox(database, siteId, clock);
     unsealedRows = liveUnsealedRows != null ? liveUnsealedRows : new UnsealedRows(database, outbox);
     applied = new AppliedBatches(database);
-    held = new HeldBatches(database);
+    held = new QuarantinedBatchStore(database);
     awaited = new AwaitedWrites(database);
     dropped = new DroppedValues(database);
-    missed = new MissedEdits(database, siteId, clock);
-    discarded = new DiscardedWrites(database, siteId, clock);
+    missed = new MissedEditStore(database, siteId, clock);
+    discarded = new DiscardedWriteStore(database, siteId, clock);
     metadata = new Metadata(database);
   }
 
@@ -91,26 +94,31 @@ final class MergeStores {
    * Opens {@code file}, which no application uses, with this replica's unsealed edits. The caller
    * closes the result's connection.
    */
-  MergeStores openStagedCopy(Path file) {
+  public MergeStores openStagedCopy(Path file) {
     return new MergeStores(new MergeConnection(file, clock), settings, unsealedRows);
   }
 
   /**
    * Records that the replica now shows edits up to {@code clock}, so later local edits beat them.
    */
-  void advanceClock(long clock) {
+  public void advanceClock(long clock) {
     outbox.recordReceivedClock(clock);
     raiseMaxClock(clock);
   }
 
-  void raiseMaxClock(long clock) {
+  public void raiseMaxClock(long clock) {
     if (clock > metadata.getLong(MAX_CLOCK)) {
       metadata.setValue(MAX_CLOCK, clock);
     }
   }
 
   /** Returns the ids of the tables that have a trigger named {@code local_*}. */
-  Set<Integer> getTriggeredTableIds() {
+  public Set<Integer> getTriggeredTableIds() {
+    refreshTriggers();
+    return triggeredTableIds;
+  }
+
+  private void refreshTriggers() {
     long schemaCookie = database.readSchemaCookie();
     if (schemaCookie != triggerSchemaCookie) {
       Catalog catalog = schema.getCatalog();
@@ -119,18 +127,52 @@ final class MergeStores {
               .flatMap(name -> catalog.findLiveTable(name).stream())
               .map(Table::getId)
               .collect(Collectors.toSet());
+      triggerSchema = null;
       triggerSchemaCookie = schemaCookie;
     }
-    return triggeredTableIds;
   }
 
-  DecodedBatches createDecodedBatches() {
+  LocalTriggerSchema getTriggerSchema() {
+    refreshTriggers();
+    if (triggerSchema == null) {
+      triggerSchema = new LocalTriggerSchema(database);
+    }
+    return triggerSchema;
+  }
+
+  public LocalTriggerListener createTriggerListener() {
+    return new LocalTriggerListener(database, getTriggerSchema(), connection.getTriggerMonitor());
+  }
+
+  Subscription readSubscription() {
+    return new PartitionStore(database).getSubscription();
+  }
+
+  /**
+   * Omits the site's own batches of a partition that it has left. They apply without their rows.
+   */
+  List<Batch> selectSubscribed(List<Batch> batches) {
+    if (batches.stream()
+        .allMatch(batch -> batch.header().getPartitionId() == Partitions.SHARED_ID)) {
+      return batches;
+    }
+    Subscription subscription = readSubscription();
+    return batches.stream()
+        .filter(batch -> subscription.contains(batch.header().getPartitionId()))
+        .toList();
+  }
+
+  public DecodedBatches createDecodedBatches() {
     return new DecodedBatches(
         executors.compute(), database.getFile().toAbsolutePath().resolveSibling(""));
   }
 
-  ConflictDetector.Context getConflictContext() {
-    return new ConflictDetector.Context(
-        siteId, clock, unsealedRows::findLastSequence, () -> sealingBatches);
+  public ConflictDetector.Context getConflictContext() {
+    return new ConflictDetector.Context(siteId, clock, unsealedRows::findLastSequence);
+  }
+
+  /** Returns the greatest clock that the replica in {@code database} has merged or sealed. */
+  public static long readMaxClock(Database database) {
+    return new Metadata(database).getLong(MAX_CLOCK);
   }
 }

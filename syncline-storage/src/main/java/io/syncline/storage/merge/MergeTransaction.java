@@ -2,157 +2,107 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
-import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.util.Text;
+import io.syncline.storage.batch.AnnouncedCuts;
+import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.PendingUpdates;
-import io.syncline.storage.batch.RequiredWrite;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.CollectionCuts;
-import io.syncline.storage.row.Horizon;
-import java.util.ArrayDeque;
+import io.syncline.storage.row.SqlChangeRecorder;
+import io.syncline.storage.upgrade.RekeyedRows;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Applies or holds received batches inside one transaction. */
-final class MergeTransaction {
+public final class MergeTransaction {
 
   private final MergeStores stores;
   private final Catalog catalog;
-  private final Function<Batch, List<RequiredWrite>> rowWriteFinder;
   private final MergeResult result = new MergeResult();
   private final Map<Integer, Long> schemaHashes = new HashMap<>();
+  private List<Batch> appliedBatches = List.of();
 
-  /** A batch that cannot apply yet. */
-  private record HeldBatch(
-      Batch batch, boolean isBlocked, boolean isFit, @Nullable RequiredWrite awaitedWrite) {}
-
-  /** Holds no batch for a missing row. */
-  MergeTransaction(MergeStores stores) {
-    this(stores, batch -> List.of());
-  }
-
-  MergeTransaction(MergeStores stores, Function<Batch, List<RequiredWrite>> rowWriteFinder) {
-    this.rowWriteFinder = rowWriteFinder;
+  public MergeTransaction(MergeStores stores) {
     this.stores = stores;
     this.catalog = stores.schema.getCatalog();
   }
 
-  MergeResult getResult() {
+  public MergeResult getResult() {
     return result;
   }
 
+  List<Batch> getAppliedBatches() {
+    return appliedBatches;
+  }
+
   /**
-   * Skips duplicates, holds what cannot apply and returns the rest.
-   *
-   * @param batches each site's in chain order
-   * @param blockedSiteListener receives the sites whose batch waits only for a predecessor
+   * Applies or holds {@code batches}, each site's in chain order. None is held for a missing row.
    */
-  List<Batch> selectApplicableBatches(List<Batch> batches, Consumer<Integer> blockedSiteListener) {
+  public void mergeBatches(List<Batch> batches) {
+    RowDependencies rows = new RowDependencies(stores, new HeldRowIndex(), List.of(), Map.of());
+    MergePlan plan =
+        new BatchScheduler(stores.connection, stores.siteId, catalog.getVersion(), rows)
+            .scheduleBatches(stores.applied.selectUnapplied(batches), Map.of());
+    holdBatches(plan);
+    applyBatches(plan.listApplicableBatches());
+  }
+
+  /** Moves the blocked batches of {@code plan} into the quarantine. */
+  void holdBatches(MergePlan plan) {
     List<Batch> heldBatches = new ArrayList<>();
-    List<Batch> applicable =
-        selectBatches(
-            batches,
-            held -> {
-              BatchHeader header = held.batch().header();
-              if (stores.held.holdBatch(held.batch(), held.isBlocked())) {
-                heldBatches.add(held.batch());
-                result.addHeldEdits(header.editCount());
-                if (held.isFit()) {
-                  blockedSiteListener.accept(header.siteId());
-                }
-              }
-              if (held.awaitedWrite() != null) {
-                stores.awaited.awaitWrite(held.batch().hash(), held.awaitedWrite());
-              }
-            });
+    for (Batch batch : plan.listBlockedBatches()) {
+      if (holdBatch(batch)) {
+        heldBatches.add(batch);
+      }
+    }
+    for (Batch batch : heldBatches) {
+      AwaitedWrites.Wait wait = plan.waits().get(batch.hash());
+      if (wait != null && !wait.dependency().awaitedHash().equals(batch.header().predecessor())) {
+        stores.awaited.storeWait(batch, wait);
+      }
+    }
     if (!heldBatches.isEmpty()) {
       PendingUpdates.linkInserts(stores.database, heldBatches::forEach);
+      new AnnouncedCuts(stores.database).recordReceived(heldBatches);
     }
-    return applicable;
   }
 
-  /** Like {@link #selectApplicableBatches}, but only reports the batches that it would hold. */
-  List<Batch> previewSelection(List<Batch> batches, Consumer<Batch> inapplicableListener) {
-    return selectBatches(batches, held -> inapplicableListener.accept(held.batch()));
-  }
-
-  private List<Batch> selectBatches(List<Batch> batches, Consumer<HeldBatch> holder) {
-    WriteDependencies dependencies = new WriteDependencies(stores);
-    List<Batch> applicable = new ArrayList<>(batches.size());
-    // A duplicate has the same sequence, and a predecessor the one before.
-    Map<Integer, Deque<Batch>> lastSelectedBySite = new HashMap<>();
-    Horizon horizon = Horizon.readHorizon(stores.database);
-
-    for (Batch batch : stores.applied.selectUnapplied(batches)) {
-      BatchHeader header = batch.header();
-      Deque<Batch> lastSelected =
-          lastSelectedBySite.computeIfAbsent(header.siteId(), siteId -> new ArrayDeque<>(2));
-      while (!lastSelected.isEmpty()
-          && lastSelected.getFirst().header().sequence() < header.sequence() - 1) {
-        lastSelected.removeFirst();
-      }
-      if (containsHash(lastSelected, batch.hash())) {
-        continue;
-      }
-      boolean isPredecessorSelected = containsHash(lastSelected, header.predecessor());
-      boolean isBlocked = !isPredecessorSelected && !stores.applied.isPredecessorApplied(header);
-      boolean isFit = header.requiredVersion() <= catalog.getVersion();
-      boolean isReady =
-          isFit && !isBlocked && (!horizon.excludesBatch(batch) || isRestoredResidual(batch));
-      RequiredWrite awaitedWrite =
-          isReady ? dependencies.findAwaitedWrite(batch, rowWriteFinder.apply(batch)) : null;
-      if (isReady && awaitedWrite == null) {
-        dependencies.recordSelected(batch);
-        applicable.add(batch);
-        lastSelected.add(batch);
-      } else {
-        holder.accept(new HeldBatch(batch, isBlocked, isFit, awaitedWrite));
-      }
-    }
-    return applicable;
-  }
-
-  private boolean isRestoredResidual(Batch batch) {
-    return batch.header().siteId() == Migration.RESIDUAL_SITE_ID
-        && stores.held.isHeldWithHistory(batch.hash());
-  }
-
-  private static boolean containsHash(Deque<Batch> batches, Hash hash) {
-    for (Batch batch : batches) {
-      if (batch.hash().equals(hash)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Holds an applicable batch that failed. */
-  void holdFailedBatch(Batch batch, String error) {
-    if (stores.applied.isApplied(batch)) {
-      return;
-    }
-    if (stores.held.holdBatch(batch, !stores.applied.isPredecessorApplied(batch.header()))) {
+  private boolean holdBatch(Batch batch) {
+    boolean isNew =
+        stores.held.holdBatch(batch, !stores.applied.isPredecessorApplied(batch.header()));
+    if (isNew) {
       result.addHeldEdits(batch.header().editCount());
     }
-    stores.held.recordError(batch.hash(), error);
+    return isNew;
+  }
+
+  /** Holds an applicable unit that failed, and stores {@code error} with its first batch. */
+  void holdFailedUnit(List<Batch> unit, String error) {
+    List<Batch> batches = unit.stream().filter(batch -> !stores.applied.isApplied(batch)).toList();
+    if (batches.isEmpty()) {
+      return;
+    }
+    batches.forEach(this::holdBatch);
+    stores.held.recordError(batches.get(0).hash(), error);
     result.addFailedBatch();
   }
 
   /** Merges whole batches and records them as applied. */
-  void applyBatches(List<Batch> batches) {
+  public void applyBatches(List<Batch> batches) {
+    applyBatches(batches, /* checksRows= */ false);
+  }
+
+  /** With {@code checksRows}, it can throw a {@link MissingRowException}. */
+  void applyBatches(List<Batch> batches, boolean checksRows) {
     if (batches.isEmpty()) {
       return;
     }
     checkSchemaHashes(batches);
-    writeRows(batches);
+    writeRows(batches, checksRows);
     recordBatches(batches);
   }
 
@@ -168,19 +118,18 @@ final class MergeTransaction {
   void recordBatches(List<Batch> batches) {
     stores.missed.checkBatches(batches, stores.schema);
     stores.applied.recordApplied(batches);
+    new RekeyedRows(stores.database).recordWrites(batches, stores.siteId);
     new UnverifiedBatches(stores.database).recordApplied(batches, catalog);
     new CollectionCuts(stores.database).recordApplied(batches);
+    new AnnouncedCuts(stores.database).recordReceived(batches);
+    appliedBatches = batches;
     boolean hasHeldBatches = !stores.held.isEmpty();
     long maxClock = 0;
     for (Batch batch : batches) {
 
       if (hasHeldBatches) {
         stores.held.releaseBatch(batch.header().siteId(), batch.hash());
-        if (batch.isEnvelope()) {
-          stores.awaited.unblockAllDependents();
-        } else {
-          stores.awaited.unblockDependents(batch.header().siteId(), batch.header().maxClock());
-        }
+        stores.awaited.unblockForkDependents(batch.header());
       }
       result.addAppliedEdits(batch.header().editCount());
       maxClock = Math.max(maxClock, batch.header().maxClock());
@@ -188,8 +137,13 @@ final class MergeTransaction {
     stores.advanceClock(maxClock);
   }
 
-  private void writeRows(List<Batch> batches) {
-    result.addResult(new OrderedRowWriter(stores, catalog, batches).writeRows());
+  private void writeRows(List<Batch> batches, boolean checksRows) {
+    try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
+      writer.setListener(result);
+      writer.prepareMerge();
+      writer.writeReceivedBatches(batches, checksRows);
+      writer.flushWrites();
+    }
   }
 
   private void checkSchemaHash(BatchHeader header) {

@@ -4,13 +4,16 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.PageTransaction;
+import io.syncline.pages.PageWriter;
+import io.syncline.pages.btree.TaskPool;
+import io.syncline.pages.file.PageCommit;
+import io.syncline.pages.file.PageWriteAbortedException;
+import io.syncline.pages.file.WalInspector;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.DroppedValues;
-import io.syncline.storage.page.PageTransaction;
-import io.syncline.storage.page.PageWriter;
-import io.syncline.storage.page.btree.TaskPool;
-import io.syncline.storage.page.file.PageCommit;
-import io.syncline.storage.page.file.PageWriteAbortedException;
-import io.syncline.storage.page.file.WalInspector;
+import io.syncline.storage.batch.LateValueFilter;
+import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.InternalTable;
 import io.syncline.storage.row.PageInternalRowWriter;
 import io.syncline.storage.row.PageTableWriter;
@@ -19,13 +22,13 @@ import io.syncline.storage.row.SpillBuffer;
 import io.syncline.storage.row.SqlChangeRecorder;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
@@ -42,13 +45,17 @@ import org.jspecify.annotations.Nullable;
 final class PageMerge {
   private final MergeStores stores;
   private final DecodedBatches decoded;
+  private final boolean checksRows;
   private final List<List<TableInput>> groups;
   private final SpillBuffer buffer;
   private final Catalog catalog;
+  private final LateValueFilter lateValues;
   private final String changeToken;
   private final Map<String, InternalTable> internalTables;
 
   private final RowClocks rowClocks;
+
+  private final Map<Integer, MergeResult> resultsByTableId = new ConcurrentHashMap<>();
   private final Map<Integer, PageTableWriter> writersByTableId = new ConcurrentHashMap<>();
   private final Queue<PageInternalRowWriter> internalWriters = new ConcurrentLinkedQueue<>();
 
@@ -82,11 +89,14 @@ final class PageMerge {
     }
   }
 
-  PageMerge(MergeStores stores, Precondition precondition, DecodedBatches decoded) {
+  PageMerge(
+      MergeStores stores, Precondition precondition, DecodedBatches decoded, boolean checksRows) {
+    this.checksRows = checksRows;
     this.stores = stores;
     this.decoded = decoded;
     buffer = decoded.getBuffer();
     catalog = precondition.catalog();
+    lateValues = new LateValueFilter(catalog.getTables(), stores.schema, stores.siteId);
     changeToken = precondition.changeToken();
     reconciledSequence = precondition.reconciledSequence();
     internalTables = InternalTable.readTables(stores.database);
@@ -97,15 +107,20 @@ final class PageMerge {
 
   /**
    * Commits the changes, whose greatest clock is {@code maxClock}, together with what the SQL of
-   * {@code bookkeeping} writes.
+   * {@code bookkeeping} writes. Returns the number of frames.
    *
    * @throws PageWriteAbortedException if nothing was committed, and the SQL writer may succeed
    */
-  void mergeBatches(
-      PageWriter pageWriter, long maxClock, Runnable bookkeeping, MergeResult result) {
+  int mergeBatches(
+      PageWriter pageWriter,
+      long maxFrameCount,
+      long maxClock,
+      Runnable bookkeeping,
+      MergeResult result) {
     checkNoLocalTriggers();
     WalInspector inspector = stores.scheduler.getWalManager().getInspector();
     try (PageTransaction transaction = pageWriter.beginTransaction(this::indexUnsealedEdits)) {
+      transaction.setMaxFrameCount(maxFrameCount);
       transaction.skipFinalSync(); // The log keeps the batches until Replica.makeDurable.
       transaction.setMaxRetainedRowCount(PlanMemory.getMaxRetainedRowCount(groups.size()));
       if (!stores.outbox.isEmpty()) {
@@ -115,7 +130,7 @@ final class PageMerge {
         if (!writersByTableId.isEmpty()) {
           transaction.awaitRows();
         }
-        resolveTables(new ConcurrentLinkedQueue<>(group), transaction, result);
+        resolveTables(new ConcurrentLinkedQueue<>(group), transaction);
       }
       recordBookkeeping(bookkeeping, transaction);
       PageCommit commit =
@@ -125,6 +140,8 @@ final class PageMerge {
                 stores.database.callInSnapshot(() -> rebaseRows(maxClock, transaction));
               });
       inspector.trustFrames(precedingFrameCount + commit.frameCount());
+      new TreeMap<>(resultsByTableId).values().forEach(result::addResult);
+      return commit.frameCount();
     } finally {
       closeReaders();
     }
@@ -152,12 +169,10 @@ final class PageMerge {
     resolvedMark = stores.unsealedRows.getMark();
   }
 
-  private void resolveTables(
-      Queue<TableInput> inputs, PageTransaction transaction, MergeResult result) {
+  private void resolveTables(Queue<TableInput> inputs, PageTransaction transaction) {
     TaskPool tasks = new TaskPool(stores.executors.compute(), 1);
     for (int index = 0; index < stores.executors.parallelism(); index++) {
-      submitNextTable(
-          inputs, tasks, (input, reader) -> resolveTable(input, reader, transaction, result));
+      submitNextTable(inputs, tasks, (input, reader) -> resolveTable(input, reader, transaction));
     }
     tasks.awaitTasks();
   }
@@ -204,8 +219,7 @@ final class PageMerge {
     }
   }
 
-  private void resolveTable(
-      TableInput input, Database reader, PageTransaction transaction, MergeResult result) {
+  private void resolveTable(TableInput input, Database reader, PageTransaction transaction) {
     Table table = catalog.getTable(input.getTableId());
     PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables, buffer);
     PageTableWriter writer =
@@ -213,21 +227,25 @@ final class PageMerge {
     if (writer != null) {
       writer.assumeUpdatedRows(changes -> resolveMissingRows(table, changes, transaction));
     }
+    CommitListener listener = getListener(table);
     try (TableMerger merger =
-        writer == null ? null : createMerger(table, reader, writer, internalRows)) {
+        writer == null ? null : createMerger(table, reader, writer, listener, internalRows)) {
       input.foldRows(
           table,
           Long.MAX_VALUE,
           changes -> {
             long previousRowCount = internalRows.getRowCount();
             DroppedValues.writeValues(
-                table, changes.droppedRows(), stores.clock.getEpochMillis(), internalRows);
+                table,
+                lateValues.selectLateValues(table, changes.droppedRows()),
+                stores.clock.getEpochMillis(),
+                internalRows);
             if (merger != null) {
               changes.forEachRow(
-                  (row, unfolded) -> merger.mergeReceivedRow(row, unfolded, stores.unsealedRows));
+                  (row, unfolded) ->
+                      merger.mergeReceivedRow(row, unfolded, stores.unsealedRows, checksRows));
             }
             synchronized (this) {
-              result.addChangedKeys(changes);
               internalRowCount += internalRows.getRowCount() - previousRowCount;
               PlanMemory.checkInternalRowCount(internalRowCount);
             }
@@ -236,6 +254,7 @@ final class PageMerge {
         merger.finishTable();
       }
     }
+
     internalRows.submitRows(transaction);
     internalWriters.add(internalRows);
     if (writer != null) {
@@ -244,13 +263,23 @@ final class PageMerge {
     }
   }
 
+  /** One thread at a time resolves the rows of a table. */
+  private CommitListener getListener(Table table) {
+    return resultsByTableId.computeIfAbsent(table.getId(), tableId -> new MergeResult());
+  }
+
   private TableMerger createMerger(
-      Table table, Database reader, TableWriter writer, InternalRowWriter internalRows) {
+      Table table,
+      Database reader,
+      TableWriter writer,
+      CommitListener listener,
+      InternalRowWriter internalRows) {
     return new TableMerger(
         reader,
         table,
         rowClocks.openCursor(table, reader),
         writer,
+        listener,
         internalRows,
         (column, row) -> deferredSql.add(() -> stores.missed.recordFailure(table, column, row)),
         (row, write) ->
@@ -298,6 +327,9 @@ final class PageMerge {
   /** The first rebase submits their clocks. */
   private void resolveMissingRows(
       Table table, List<RowState> changes, PageTransaction transaction) {
+    if (checksRows) {
+      throw new MissingRowException();
+    }
     PageInternalRowWriter internalRows = new PageInternalRowWriter(internalTables, buffer);
     synchronized (resolutionLock) {
       useReader(reader -> resolveChanges(table, changes, reader, internalRows, transaction));
@@ -353,10 +385,12 @@ final class PageMerge {
       PageTransaction transaction) {
     RowClocks.Cursor storedClocks = new RowClocks(reader).openCursor(table);
     PageTableWriter writer = PageTableWriter.openTable(table, transaction, buffer);
-    try (TableMerger merger = createMerger(table, reader, writer, internalRows)) {
-      changes.forEach(
-          change ->
-              merger.resolveRow(change, storedClocks.findClock(change.key()), stores.unsealedRows));
+    CommitListener listener = getListener(table);
+    try (TableMerger merger = createMerger(table, reader, writer, listener, internalRows)) {
+      for (RowState change : changes) {
+        listener.onRowRetraction(table, change.key());
+        merger.resolveRow(change, storedClocks.findClock(change.key()), stores.unsealedRows);
+      }
       merger.finishTable();
     }
     writer.submitRows(transaction);

@@ -2,7 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.Chunk;
-import io.syncline.storage.page.file.PageWriteAbortedException;
+import io.syncline.pages.file.PageWriteAbortedException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,7 +15,7 @@ import java.util.Map;
  * it, so a commit is limited by its largest table, and by the row clocks of all its edits. These
  * estimates only size the attempts; the page writer aborts one that really holds too much.
  */
-final class PlanMemory {
+public final class PlanMemory {
   private static final long MAX_PLAN_BYTES =
       Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 2);
 
@@ -37,7 +37,7 @@ final class PlanMemory {
   private static final long MAX_INTERNAL_ROW_COUNT = MAX_GROUP_BYTES / PLAN_BYTES_PER_ROW / 2;
 
   /** An abort after which fewer batches can succeed. */
-  static final class TooManyRowsException extends PageWriteAbortedException {
+  public static final class TooManyRowsException extends PageWriteAbortedException {
     private static final long serialVersionUID = 1;
 
     TooManyRowsException() {
@@ -55,7 +55,7 @@ final class PlanMemory {
   }
 
   /** Aborts before several threads each decode a large row. */
-  static void checkSectionSizes(Batch batch) {
+  public static void checkSectionSizes(Batch batch) {
     if (batch.header().decodedByteCount() > MAX_SECTION_BYTES
         && batch.readSectionSizes().stream()
             .anyMatch(section -> section.byteCount() > MAX_SECTION_BYTES)) {
@@ -65,7 +65,7 @@ final class PlanMemory {
   }
 
   /** Returns how many of the leading {@code batches} fit one commit; at least one of them. */
-  static int countFittingBatches(List<Batch> batches) {
+  public static int countFittingBatches(List<Batch> batches) {
     return Math.min(batches.size(), Math.max(1, countBatchesWithin(MAX_GROUP_BYTES, batches)));
   }
 

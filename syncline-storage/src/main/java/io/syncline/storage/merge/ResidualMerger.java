@@ -2,10 +2,10 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.time.Clock;
-import io.syncline.storage.schema.definition.VersionDependentIndexes;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.SchemaTable;
-import io.syncline.storage.wal.WriteScheduler;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.SchemaTable;
+import io.syncline.pages.wal.WriteScheduler;
+import io.syncline.storage.schema.VersionDependentIndexes;
 import java.util.List;
 
 /** Merges a migration's residual batches on the connection that runs the migration. */
@@ -27,10 +27,13 @@ public final class ResidualMerger {
     MergeConnection connection = MergeConnection.joinTransaction(database);
     MergeTransaction transaction =
         new MergeTransaction(new MergeStores(connection, settings, null));
-    VersionDependentIndexes.runIgnoringMissingEntries(
-        database,
-        () -> transaction.applyBatches(transaction.selectApplicableBatches(batches, siteId -> {})));
-    connection.checkTriggersHidden();
+    connection
+        .getTriggerMonitor()
+        .runMonitored(
+            () ->
+                VersionDependentIndexes.runIgnoringMissingEntries(
+                    database, () -> transaction.mergeBatches(batches)));
+    connection.finishWrites();
     SchemaTable.reloadSchema(database);
     return transaction.getResult();
   }

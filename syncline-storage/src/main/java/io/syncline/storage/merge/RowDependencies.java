@@ -1,18 +1,29 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
-import io.syncline.core.row.Cell;
+import io.syncline.core.partition.Subscription;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.SeenInsert;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.batch.AnnouncedCuts;
+import io.syncline.storage.batch.AwaitedWrites;
+import io.syncline.storage.batch.Dependency;
 import io.syncline.storage.batch.MissingRow;
-import io.syncline.storage.batch.RequiredWrite;
-import io.syncline.storage.merge.RowEventIndex.IndexedBatch;
-import io.syncline.storage.schema.ResidualBlocks;
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.merge.RowEventIndex.Event;
+import io.syncline.storage.migration.ResidualBlocks;
+import io.syncline.storage.row.GarbageCollectionHorizon;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.TableRows;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,223 +31,415 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the writes that the batches of one merge need because they update a row which the table
- * lacks. Without them only a part of a transaction would show. Such a write is the row's INSERT if
- * that has arrived, and otherwise the write that the update replaced, which follows the INSERT.
+ * Finds the INSERTs that the batches of one merge need, because they update a row which the table
+ * lacks. Without them only a part of a transaction would show.
  *
- * <p>A result can hold a batch needlessly. {@link #listChangedAwaitingHashes} ends that hold.
+ * <p>Few merges need one, so an instance starts <em>optimistic</em>: it decodes no batch, and
+ * checks only the row that a held batch has awaited. The writer must then throw a {@link
+ * MissingRowException} for each absent row.
+ *
+ * <p>A result can hold a batch needlessly. Each replay examines the awaited row again.
  */
 final class RowDependencies {
-  /** Looking up a row costs about as much as indexing this many held edits. */
-  private static final int INDEXED_EDITS_PER_LOOKUP = 4;
-
-  private static final Comparator<RequiredWrite> WRITE_ORDER =
-      Comparator.<RequiredWrite>comparingInt(write -> write.time().siteId())
-          .thenComparing(RequiredWrite::time, Comparator.reverseOrder());
-
   private final MergeStores stores;
-  private final RowEventIndex heldIndex;
-  private final Predicate<Hash> isReplayed;
-  private final Map<Hash, List<RequiredWrite>> writesByHash = new HashMap<>();
-  private final Map<Integer, Long> appliedClocks = new HashMap<>();
-  private final RowEventIndex receivedIndex = new RowEventIndex();
-  private List<Batch> unindexedBatches = List.of();
-  private boolean isHeldIndexCurrent;
+  private final HeldRowIndex heldIndex;
+  private final Subscription subscription;
+  private final List<Batch> receivedBatches;
+  private final Map<Long, Long> streamOffsets;
+  private final Map<Hash, List<Dependency>> dependenciesByHash = new HashMap<>();
+  private final Map<Integer, Set<Hash>> reportsByAuthorId = new HashMap<>();
+  private final Map<Integer, TableRows> rowsByTableId = new HashMap<>();
+  private final List<Batch> committedBatches = new ArrayList<>();
+  private final Set<Hash> committedHashes = new HashSet<>();
+  private final Map<Hash, Set<RowReference>> lostRowsByHash = new HashMap<>();
+  private boolean isOptimistic = true;
+  private @Nullable Snapshot snapshot;
 
-  /** Whether a row is looked up before {@link #heldIndex} is built for it. */
-  private boolean prefersLookup;
+  /** What one plan reads, loaded when its first row is examined. */
+  private record Snapshot(
+      Catalog catalog,
+      GarbageCollectionHorizon horizon,
+      RowClocks clocks,
+      boolean hasUnsealedEdits,
+      RowEventIndex receivedEvents,
+      RowEventIndex heldEvents,
+      Set<Hash> pendingResidualHashes,
+      boolean areCutsCovered,
+      long minUnindexedClock) {}
 
-  /**
-   * Batches that apply in order, unlike the branches of a restored site.
-   *
-   * @param hash an {@link IndexedBatch#segmentHash}; null for the writes whose batch is unknown
-   */
-  private record ChainSegment(int siteId, @Nullable Hash hash) {}
-
-  private record SegmentWrite(RequiredWrite write, @Nullable Hash segmentHash) {}
-
-  /**
-   * Takes the index of the held batches and of those of pending migrations, which outlives a merge.
-   *
-   * @param isReplayed whether a held batch applies in this merge, before the examined one
-   */
-  RowDependencies(MergeStores stores, RowEventIndex heldIndex, Predicate<Hash> isReplayed) {
+  /** {@code receivedBatches} complete {@code streamOffsets}. Both are empty for a replay. */
+  RowDependencies(
+      MergeStores stores,
+      HeldRowIndex heldIndex,
+      List<Batch> receivedBatches,
+      Map<Long, Long> streamOffsets) {
     this.stores = stores;
     this.heldIndex = heldIndex;
-    this.isReplayed = isReplayed;
+    this.receivedBatches = receivedBatches;
+    this.streamOffsets = streamOffsets;
+    subscription = stores.readSubscription();
   }
 
-  /** Returns the batches whose missing row was inserted, deleted or dropped while they waited. */
-  static List<Hash> listChangedAwaitingHashes(MergeStores stores) {
-    Catalog catalog = stores.schema.getCatalog();
-    try (MissingRowReader rows = new MissingRowReader(stores.database)) {
-      return stores.awaited.listAwaitingHashes(
-          row -> {
-            Table table = catalog.findTable(row.tableId());
-            return table == null
-                || table.isDropped()
-                || !row.equals(rows.findMissingRow(table, row.key()));
-          });
-    }
+  Subscription getSubscription() {
+    return subscription;
+  }
+
+  /** Returns whether the writer of {@code batches} must throw a {@link MissingRowException}. */
+  boolean needsRowCheck(List<Batch> batches) {
+    return isOptimistic && batches.stream().anyMatch(RowDependencies::canAwaitRow);
+  }
+
+  /** From now on, looks up the updated rows of each batch. */
+  void enableRowLookups() {
+    isOptimistic = false;
+    dependenciesByHash.clear();
   }
 
   /**
-   * Examines received batches on a read snapshot, so that the write lock is not held for it.
-   * Returns whether one of them needs a write.
+   * Returns the absent rows that {@code batches} update without awaiting their lost or revoked
+   * INSERT.
    */
-  boolean examineBatches(List<Batch> batches) {
-    int schemaVersion = stores.schema.getVersion();
-    boolean hasHeldBatches = !stores.held.isEmpty();
-    Set<Hash> blockedHashes = new HashSet<>();
-    for (Batch batch : batches) {
-      BatchHeader header = batch.header();
-      if (header.requiredVersion() > schemaVersion
-          || blockedHashes.contains(header.predecessor())
-          || (hasHeldBatches && stores.held.contains(header.predecessor()))) {
-        blockedHashes.add(batch.hash());
-      }
-    }
-    List<Batch> unapplied = stores.applied.selectUnapplied(batches);
-    unindexedBatches = unapplied.size() > 1 ? unapplied : List.of();
-    prefersLookup =
-        Merger.countEdits(unapplied) * INDEXED_EDITS_PER_LOOKUP
-            < stores.metadata.getLong("held_edit_count");
-    boolean hasRequiredWrite = false;
-    try (MissingRowReader rows = new MissingRowReader(stores.database)) {
-      for (Batch batch : unapplied) {
-        hasRequiredWrite |=
-            !blockedHashes.contains(batch.hash()) && !listRequiredWrites(batch, rows).isEmpty();
-      }
-    }
-    receivedIndex.clearIndex(); // The merge needs the heap.
-    return hasRequiredWrite;
-  }
-
-  /** Returns the latest required write of each {@link ChainSegment}, each site's latest first. */
-  List<RequiredWrite> listRequiredWrites(Batch batch) {
-    try (MissingRowReader rows = new MissingRowReader(stores.database)) {
-      return listRequiredWrites(batch, rows);
-    }
-  }
-
-  List<RequiredWrite> listRequiredWrites(Batch batch, MissingRowReader rows) {
-    int authorId = batch.header().siteId();
-    // Site id 0 carries changed rows, which are complete states. A migration applies whole.
-    return authorId == 0 || authorId == Migration.RESIDUAL_SITE_ID
+  List<RowReference> listLostRows(List<Batch> batches) {
+    return lostRowsByHash.isEmpty()
         ? List.of()
-        : writesByHash.computeIfAbsent(batch.hash(), hash -> findRequiredWrites(batch, rows));
+        : batches.stream()
+            .flatMap(batch -> lostRowsByHash.getOrDefault(batch.hash(), Set.of()).stream())
+            .toList();
   }
 
-  private List<RequiredWrite> findRequiredWrites(Batch batch, MissingRowReader rows) {
-    Catalog catalog = stores.schema.getCatalog();
-    Map<ChainSegment, RequiredWrite> writesBySegment = new LinkedHashMap<>();
+  void recordCommit(List<Batch> batches) {
+    committedBatches.addAll(batches);
+  }
+
+  /** Returns whether this merge has applied the batch. */
+  boolean isCommitted(Hash hash) {
+    committedBatches.forEach(batch -> committedHashes.add(batch.hash()));
+    committedBatches.clear();
+    return committedHashes.contains(hash);
+  }
+
+  /**
+   * Returns one dependency for each set of suppliers, unless this merge has applied one of them.
+   */
+  List<Dependency> listDependencies(Batch batch, boolean mayBeHeld, Set<Hash> selectedHashes) {
+    if ((isOptimistic && !mayBeHeld)
+        || !canAwaitRow(batch)
+        || !subscription.contains(batch.header().getPartitionId())) {
+      return List.of();
+    }
+    List<Dependency> dependencies = dependenciesByHash.get(batch.hash());
+    if (dependencies == null) {
+      dependencies =
+          isOptimistic
+              ? stores
+                  .awaited
+                  .findAwaitedRow(batch.hash())
+                  .map(row -> findDependency(batch, row, selectedHashes))
+                  .stream()
+                  .toList()
+              : examineRows(batch, selectedHashes);
+      dependenciesByHash.put(batch.hash(), dependencies);
+    }
+    return dependencies.stream()
+        .filter(dependency -> dependency.supplierHashes().stream().noneMatch(this::isCommitted))
+        .toList();
+  }
+
+  /** Call before the snapshot or transaction of a plan ends. */
+  void releaseSnapshot() {
+    snapshot = null;
+    reportsByAuthorId.clear();
+    rowsByTableId.values().forEach(TableRows::close);
+    rowsByTableId.clear();
+  }
+
+  /** Site id 0 carries changed rows, which are complete states. A migration applies whole. */
+  private static boolean canAwaitRow(Batch batch) {
+    return batch.header().siteId() != 0 && batch.header().siteId() != Migration.RESIDUAL_SITE_ID;
+  }
+
+  /**
+   * Of the writes that have not arrived, it keeps each site's latest, whose skip covers the others.
+   */
+  private List<Dependency> examineRows(Batch batch, Set<Hash> selectedHashes) {
+    Map<Map.Entry<Long, List<Hash>>, Dependency> dependencies = new LinkedHashMap<>();
     RowEventIndex.forEachReadableRow(
         batch,
         (tableId, row) -> {
-          Table table = catalog.findTable(tableId);
-          boolean isUpdate = row.insertTime() == null && row.deleteTime() == null;
-          SegmentWrite required =
-              isUpdate && table != null && !table.isDropped()
-                  ? findRequiredWrite(batch.header(), table, row, rows)
+          Dependency dependency =
+              row.insertTime() == null && row.deleteTime() == null
+                  ? findDependency(
+                      batch,
+                      new MissingRow(tableId, row.key(), SeenInsert.ofUpdate(row)),
+                      selectedHashes)
                   : null;
-          if (required != null) {
-            writesBySegment.merge(
-                new ChainSegment(required.write.time().siteId(), required.segmentHash),
-                required.write,
-                (first, second) -> second.time().isAfter(first.time()) ? second : first);
+          if (dependency != null) {
+            dependencies.merge(
+                Map.entry(dependency.awaitedHash().high(), dependency.supplierHashes()),
+                dependency,
+                (first, second) ->
+                    second.awaitedHash().low() > first.awaitedHash().low() ? second : first);
           }
         });
-    return writesBySegment.values().stream().sorted(WRITE_ORDER).toList();
+    return List.copyOf(dependencies.values());
   }
 
-  private @Nullable SegmentWrite findRequiredWrite(
-      BatchHeader header, Table table, RowState update, MissingRowReader rows) {
-    int authorId = header.siteId();
-    if (!unindexedBatches.isEmpty()) {
-      receivedIndex.addBatches(unindexedBatches);
-      unindexedBatches = List.of();
-    }
-    long rowHash = RowEventIndex.hashRow(table.getId(), update);
-    long clock = update.getMaxClock();
-    Timestamp seenTime = findLatestSeenTime(update);
-    boolean isSeenWriteMissing =
-        seenTime != null
-            && seenTime.siteId() != authorId
-            && seenTime.clock()
-                > appliedClocks.computeIfAbsent(seenTime.siteId(), stores.applied::getMaxClock);
-    if (!isSeenWriteMissing
-        && !prefersLookup
-        && findInsert(rowHash, clock, header.schemaVersion()) == null) {
+  /** Returns null if the UPDATE of {@code row} shows, loses to a DELETE, or has lost its INSERT. */
+  private @Nullable Dependency findDependency(
+      Batch batch, MissingRow row, Set<Hash> selectedHashes) {
+    Snapshot state = getSnapshot();
+    Table table = state.catalog.findTable(row.tableId());
+    if (table == null || table.isDropped()) {
       return null;
     }
-    Timestamp pendingDeleteTime =
-        selectLaterTime(
-            receivedIndex.findDelete(rowHash, clock, hash -> true),
-            prefersLookup ? null : getHeldIndex().findDelete(rowHash, clock, isReplayed));
-    MissingRow row =
-        pendingDeleteTime != null
-            ? new MissingRow(table.getId(), MissingRow.PENDING_DELETE_CLOCK, update.key())
-            : rows.findMissingRow(table, update.key());
-    if (row == null || (seenTime != null && seenTime.clock() <= row.deleteClock())) {
-      return null; // The update shows, or its author had not seen the DELETE that it loses to.
+    BatchHeader header = batch.header();
+    SeenInsert seen = row.seenInsert();
+
+    List<Event> events = listEvents(header, row, state, getReportedHashes(header.siteId(), state));
+    // A DELETE of this merge can remove an earlier row with the same key.
+    long deleteClock =
+        events.stream()
+            .filter(event -> event.isDelete() && !seen.isSupersededBy(event.clock()))
+            .filter(
+                event ->
+                    state.receivedEvents.containsBatch(event.batch().hash())
+                        || selectedHashes.contains(event.batch().hash()))
+            .mapToLong(Event::clock)
+            .reduce(0, Math::max);
+    boolean isStored =
+        rowsByTableId
+            .computeIfAbsent(table.getId(), id -> new TableRows(stores.database, table))
+            .containsRow(row.key());
+    if (isStored && deleteClock == 0) {
+      return null;
     }
-    IndexedBatch insert = findInsert(rowHash, clock, header.schemaVersion());
-    if (insert != null
-        && insert.endTime().clock() > row.deleteClock()
-        && insert.endTime().isAfter(pendingDeleteTime)) {
-      return insert.endTime().siteId() == authorId
-          ? null
-          : new SegmentWrite(
-              new RequiredWrite(insert.endTime(), row, insert.hash()), insert.segmentHash());
+    RowState times =
+        joinRowTimes(
+            row.key(),
+            state.clocks.findClock(table, row.key()),
+            state.hasUnsealedEdits ? stores.unsealedRows.findEdits(table, row.key()) : null);
+    if (times.isVisible() && getClock(times.insertTime()) >= deleteClock) {
+      return null;
     }
-    if (row.deleteClock() > MissingRow.PENDING_DELETE_CLOCK
-        && update.insertReplacedTime().clock() <= row.deleteClock()) {
-      return null; // The replaced write can be an UPDATE that has lost to the DELETE too.
-    }
-    return seenTime != null && isSeenWriteMissing
-        ? new SegmentWrite(new RequiredWrite(seenTime, row, null), null)
-        : null;
+    long minClock = Math.max(deleteClock, getClock(times.deleteTime()));
+    events.removeIf(event -> event.clock() <= minClock);
+    return seen.isSupersededBy(minClock)
+        ? null
+        : createDependency(batch, row, events, minClock != 0, times.getMaxClock(), selectedHashes);
   }
 
-  /** Returns the latest write of its row that {@code update} names. */
-  private static @Nullable Timestamp findLatestSeenTime(RowState update) {
-    Timestamp latestTime =
-        isWrite(update.insertReplacedTime()) ? update.insertReplacedTime() : null;
-    for (Cell cell : update.cells()) {
-      if (isWrite(cell.replacedTime()) && cell.replacedTime().isAfter(latestTime)) {
-        latestTime = cell.replacedTime();
+  /** {@code events} are the unapplied ones after the DELETE of the absent {@code row}. */
+  private @Nullable Dependency createDependency(
+      Batch batch,
+      MissingRow row,
+      List<Event> events,
+      boolean hasDelete,
+      long maxRowClock,
+      Set<Hash> selectedHashes) {
+    Snapshot state = getSnapshot();
+    BatchHeader header = batch.header();
+    SeenInsert seen = row.seenInsert();
+
+    List<Hash> supplierHashes = new ArrayList<>();
+    long maxClock = Math.max(header.maxClock(), seen.time().clock()); // A correction is backdated.
+
+    events.stream()
+        .filter(event -> !event.isDelete() && event.clock() <= maxClock)
+        .forEach(event -> supplierHashes.add(0, event.batch().hash()));
+    // A depot had accepted a collected INSERT before this batch was written.
+    Timestamp awaitedTime =
+        seen.kind() == SeenInsert.Kind.COLLECTED
+            ? new Timestamp(header.maxClock(), 0)
+            : seen.time();
+    boolean isAwaited =
+        !supplierHashes.isEmpty() || mayBeInTransit(header, seen, hasDelete, maxRowClock);
+    if (isAwaited
+        ? supplierHashes.stream().anyMatch(getReportedHashes(header.siteId(), state)::contains)
+            || (supplierHashes.isEmpty()
+                && (stores.awaited.isWriteSkipped(awaitedTime)
+                    || stores.awaited.isWriteSkipped(stores.awaited.findAcceptanceBound(batch))))
+        : !hasDelete && state.horizon.clock() == 0) {
+      // After a DELETE, only a named INSERT is certain to have existed.
+      if (!hasDelete || seen.kind() == SeenInsert.Kind.NAMED || !supplierHashes.isEmpty()) {
+        lostRowsByHash
+            .computeIfAbsent(batch.hash(), hash -> new HashSet<>())
+            .add(new RowReference(row.tableId(), row.key()));
+      }
+      return null;
+    } else if (!isAwaited) {
+      return null;
+    }
+    // The quarantine lacks the batches of a pending migration, which must not count as lost.
+    Hash awaitedHash =
+        supplierHashes.isEmpty()
+            ? AwaitedWrites.encodeWriteTime(awaitedTime)
+            : state.pendingResidualHashes.contains(supplierHashes.get(0))
+                ? batch.hash()
+                : supplierHashes.get(0);
+    // A later DELETE can hide a collected one on every site, so only that later one ends the wait.
+    boolean mayHideDelete = AwaitedWrites.mayHaveCollectedDelete(seen, state.horizon);
+    for (Event event : events) {
+      if (event.isDelete()
+          && (mayHideDelete || selectedHashes.contains(event.batch().hash()))
+          && (seen.isSupersededBy(event.clock())
+              || (event.equals(events.get(events.size() - 1))
+                  && !mayBeInTransit(header, seen, true, maxRowClock)))) {
+        supplierHashes.add(event.batch().hash());
       }
     }
-    return latestTime;
+    return new Dependency(Dependency.Kind.ROW, awaitedHash, supplierHashes, row);
   }
 
-  private static boolean isWrite(Timestamp replacedTime) {
-    return replacedTime.clock() != 0 && replacedTime.siteId() != 0;
+  /** Returns whether the INSERT of an absent row can be in an unapplied batch that no index has. */
+  private boolean mayBeInTransit(
+      BatchHeader header, SeenInsert seen, boolean hasDelete, long maxRowClock) {
+    // Such a batch announces no cut, and release 0.3.0 does not name every INSERT.
+    boolean lacksEvidence =
+        header.formatVersion() < BatchHeader.EXTENDED_FORMAT_VERSION
+            && !Migration.isReservedSiteId(header.siteId());
+    Snapshot state = getSnapshot();
+    Timestamp time = seen.time();
+    return switch (seen.kind()) {
+      case NAMED ->
+          time.siteId() != header.siteId()
+              || (time.clock() < header.minClock()
+                  && !stores.awaited.hasSkippedBatch(time.siteId()));
+      case COLLECTED ->
+          lacksEvidence
+              || !state.areCutsCovered
+              || state.minUnindexedClock < time.clock()
+              // Unless a full index has omitted the INSERT, only a DELETE explains the absence.
+              || (!hasDelete && state.minUnindexedClock == Long.MAX_VALUE);
+      case REPLACED_WRITE ->
+          lacksEvidence
+              && time.clock() > Math.min(maxRowClock, stores.applied.getMaxClock(time.siteId()));
+      case UNKNOWN -> false;
+    };
   }
 
-  private @Nullable IndexedBatch findInsert(long rowHash, long beforeClock, int schemaVersion) {
-    IndexedBatch received = receivedIndex.findInsert(rowHash, beforeClock, schemaVersion);
-    IndexedBatch held = getHeldIndex().findInsert(rowHash, beforeClock, schemaVersion);
-    return received != null && (held == null || received.endTime().isAfter(held.endTime()))
-        ? received
-        : held;
+  /**
+   * Returns, by clock, the events of unapplied batches that the author of {@code header} can have
+   * seen.
+   */
+  private List<Event> listEvents(
+      BatchHeader header, MissingRow row, Snapshot state, Set<Hash> reportedHashes) {
+    List<Event> events = state.heldEvents.listEvents(row.tableId(), row.key());
+    events.removeIf(
+        event -> {
+          Hash hash = event.batch().hash();
+          return state.pendingResidualHashes.contains(hash)
+              ? event.batch().schemaVersion() > header.schemaVersion()
+              : !reportedHashes.contains(hash) && !stores.held.contains(hash);
+        });
+    events.addAll(state.receivedEvents.listEvents(row.tableId(), row.key()));
+    events.sort(Comparator.comparingLong(Event::clock));
+    return events;
   }
 
-  private static @Nullable Timestamp selectLaterTime(
-      @Nullable Timestamp first, @Nullable Timestamp second) {
-    return first != null && first.isAfter(second) ? first : second;
+  private Set<Hash> getReportedHashes(int authorId, Snapshot state) {
+    return reportsByAuthorId.computeIfAbsent(
+        authorId,
+        unused -> {
+          Set<Hash> reports = new HashSet<>();
+          for (Batch batch : stores.awaited.listReportedBatches(authorId)) {
+            state.heldEvents.addBatch(batch);
+            reports.add(batch.hash());
+          }
+          return reports;
+        });
   }
 
-  private RowEventIndex getHeldIndex() {
-    if (!isHeldIndexCurrent) {
-      heldIndex.refreshIndex(
-          stores.held, new ResidualBlocks(stores.database).openPendingBatches(stores.schema));
-      isHeldIndexCurrent = true;
+  private Snapshot getSnapshot() {
+    if (snapshot == null) {
+      snapshot = readSnapshot();
     }
-    return heldIndex;
+    return snapshot;
+  }
+
+  private Snapshot readSnapshot() {
+    RowEventIndex receivedEvents = new RowEventIndex();
+    if (!isOptimistic) {
+      receivedBatches.stream()
+          .filter(batch -> !isCommitted(batch.hash()))
+          .forEach(receivedEvents::addBatch);
+    }
+    RowEventIndex heldEvents = heldIndex.refreshIndex(stores.held);
+    Set<Hash> pendingResidualHashes = new HashSet<>();
+    for (Batch batch : new ResidualBlocks(stores.database).openPendingBatches(stores.schema)) {
+      pendingResidualHashes.add(batch.hash());
+      try {
+        heldEvents.addBatch(batch);
+      } catch (StorageException e) {
+        throw e;
+      } catch (SynclineException expected) {
+        // A damaged block must not stop merges. Its migration fetches it again.
+      }
+    }
+    Catalog catalog = stores.schema.getCatalog();
+    boolean hasUnsealedEdits = !stores.outbox.isEmpty();
+    if (hasUnsealedEdits) {
+      stores.unsealedRows.updateIndex(catalog);
+    }
+    return new Snapshot(
+        catalog,
+        GarbageCollectionHorizon.readHorizon(stores.database),
+        new RowClocks(stores.database),
+        hasUnsealedEdits,
+        receivedEvents,
+        heldEvents,
+        pendingResidualHashes,
+        new AnnouncedCuts(stores.database).areCutsCovered(receivedBatches, streamOffsets),
+        receivedBatches.stream()
+            .filter(batch -> receivedEvents.isFull())
+            .mapToLong(batch -> batch.header().minClock())
+            .reduce(heldEvents.isFull() ? stores.held.findMinClock() : Long.MAX_VALUE, Math::min));
+  }
+
+  /**
+   * Returns whether an UPDATE among {@code changes}, which turn {@code oldClock} into {@code
+   * newClock}, lacks its row without a DELETE that explains it.
+   */
+  static boolean isRowMissing(
+      List<RowState> changes,
+      @Nullable RowState oldClock,
+      RowState newClock,
+      @Nullable RowState unsealedEdits) {
+    if (newClock.isVisible()) {
+      return false;
+    }
+    RowState times = joinRowTimes(newClock.key(), newClock, unsealedEdits);
+    Set<Timestamp> missingTimes = new HashSet<>();
+    for (RowState change : changes) {
+      SeenInsert seen = SeenInsert.ofUpdate(change);
+      if (change.insertTime() != null
+          || change.deleteTime() != null
+          || seen.isSupersededBy(getClock(times.deleteTime()))) {
+        continue;
+      } else if (seen.kind() != SeenInsert.Kind.REPLACED_WRITE || times.deleteTime() == null) {
+        return !times.isVisible();
+      }
+      missingTimes.add(seen.time());
+    }
+    // A replaced write that has applied has awaited the INSERT itself.
+    if (!missingTimes.isEmpty()) {
+      Stream.concat(Stream.ofNullable(oldClock), changes.stream())
+          .flatMap(row -> row.cells().stream())
+          .forEach(cell -> missingTimes.remove(cell.timestamp()));
+    }
+    return !missingTimes.isEmpty() && !times.isVisible();
+  }
+
+  private static RowState joinRowTimes(
+      RowKey key, @Nullable RowState clock, @Nullable RowState unsealedEdits) {
+    RowState times = clock != null ? clock : RowState.ofUpdate(key, List.of());
+    return unsealedEdits == null ? times : times.join(unsealedEdits.withCells(List.of()));
+  }
+
+  private static long getClock(@Nullable Timestamp time) {
+    return time == null ? 0 : time.clock();
   }
 }

@@ -4,106 +4,91 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.Section;
 import io.syncline.core.codec.Hash;
-import io.syncline.core.migration.Migration;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.storage.batch.HeldBatches;
 import io.syncline.storage.integrity.RowReference;
-import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * Indexes the rows that unapplied batches insert or delete, in 8 bytes each. A hash collision only
- * holds an update of an absent row for longer. Rows beyond a 16th of the heap are omitted.
+ * Indexes the INSERTs and DELETEs of unapplied batches by the hash of their row, in 28 bytes each.
+ * Events beyond a 16th of the heap are omitted.
  */
 final class RowEventIndex {
-  private static final long MAX_ENTRY_COUNT =
-      Math.min(1 << 26, Runtime.getRuntime().maxMemory() / 16 / Long.BYTES);
+  private static final int BYTES_PER_EVENT = 28;
+  private static final long MAX_EVENT_COUNT =
+      Long.highestOneBit(
+          Math.min(1 << 26, Runtime.getRuntime().maxMemory() / 16 / BYTES_PER_EVENT));
 
-  /** The heap that a batch takes in the index, in entries. */
-  private static final long ENTRIES_PER_BATCH = 20;
+  /** The heap that a batch takes in the index, in events. */
+  private static final long EVENTS_PER_BATCH = 4;
 
-  private static final long INDEX_MASK = (1 << 22) - 1;
-  private static final long DELETE_BIT = 1 << 22;
+  private final Set<Hash> hashes = new HashSet<>();
 
-  private final List<IndexedBatch> batches = new ArrayList<>();
-  private final Map<Hash, Integer> indexesByHash = new HashMap<>();
-  private final Map<Integer, IndexedBatch> lastBatchesBySiteId = new HashMap<>();
-  private final BitSet unappliedIndexes = new BitSet();
+  /** A chained hash table. A link is the index of an event plus 1, and 0 ends a chain. */
+  private int[] firstLinks = new int[16];
 
-  /** Sorted. Each has the hash of a row, {@link #DELETE_BIT} and the index of its batch. */
-  private long[] entries = new long[16];
+  private int[] nextLinks = new int[16];
+  private long[] rowHashes = new long[16];
 
-  private int entryCount;
+  /** Negative for a DELETE. */
+  private long[] clocks = new long[16];
 
-  /**
-   * Batches with equal {@code segmentHash} form one chain without a fork.
-   *
-   * @param migrationVersion the version of a residual batch's migration; 0 for other batches
-   */
-  record IndexedBatch(Hash hash, Timestamp endTime, Hash segmentHash, int migrationVersion) {}
+  private IndexedBatch[] batches = new IndexedBatch[16];
+  private int eventCount;
 
-  void addBatches(List<Batch> newBatches) {
-    newBatches.forEach(this::addBatch);
-    Arrays.sort(entries, 0, entryCount);
+  record IndexedBatch(Hash hash, int siteId, int schemaVersion) {}
+
+  record Event(IndexedBatch batch, long clock, boolean isDelete) {}
+
+  boolean containsBatch(Hash hash) {
+    return hashes.contains(hash);
   }
 
-  /**
-   * Makes the index describe {@code held} and {@code residualBatches}, decoding only the batches
-   * that it lacks.
-   */
-  void refreshIndex(HeldBatches held, List<Batch> residualBatches) {
-    unappliedIndexes.clear();
-    residualBatches.forEach(batch -> markUnapplied(batch.hash()));
-    held.forEachHash(MAX_ENTRY_COUNT / ENTRIES_PER_BATCH, this::markUnapplied);
-    if (unappliedIndexes.cardinality() * 4 < batches.size()) {
-      clearIndex();
+  int getBatchCount() {
+    return hashes.size();
+  }
+
+  /** Returns whether events can have been omitted. */
+  boolean isFull() {
+    return eventCount + hashes.size() * EVENTS_PER_BATCH >= MAX_EVENT_COUNT;
+  }
+
+  void addBatch(Batch batch) {
+    if (isFull() || containsBatch(batch.hash())) {
+      return;
     }
-    held.forEachHash(
-        MAX_ENTRY_COUNT / ENTRIES_PER_BATCH,
-        hash -> {
-          if (hasCapacity() && !indexesByHash.containsKey(hash)) {
-            held.findBatch(hash).ifPresent(this::addBatch);
+    IndexedBatch indexed =
+        new IndexedBatch(batch.hash(), batch.header().siteId(), batch.header().schemaVersion());
+    forEachReadableRow(
+        batch,
+        (tableId, row) -> {
+          Timestamp time = row.isVisible() ? row.insertTime() : row.deleteTime();
+          if (time != null && !isFull()) {
+            addEvent(
+                hashRow(tableId, row.key()),
+                row.isVisible() ? time.clock() : -time.clock(),
+                indexed);
           }
         });
-    residualBatches.forEach(this::addResidualBatch);
-    Arrays.sort(entries, 0, entryCount);
+    hashes.add(batch.hash());
   }
 
-  void clearIndex() {
-    batches.clear();
-    indexesByHash.clear();
-    lastBatchesBySiteId.clear();
-    unappliedIndexes.clear();
-    entries = new long[16];
-    entryCount = 0;
-  }
-
-  /**
-   * Returns the latest batch before {@code beforeClock} that inserts the row, except those of
-   * migrations after {@code schemaVersion}.
-   */
-  @Nullable IndexedBatch findInsert(long rowHash, long beforeClock, int schemaVersion) {
-    return findEvent(
-        toPrefix(rowHash), beforeClock, batch -> batch.migrationVersion <= schemaVersion);
-  }
-
-  /**
-   * Returns the end of the latest such batch that deletes the row and satisfies {@code isIncluded}.
-   */
-  @Nullable Timestamp findDelete(long rowHash, long beforeClock, Predicate<Hash> isIncluded) {
-    IndexedBatch batch =
-        findEvent(
-            toPrefix(rowHash) | DELETE_BIT, beforeClock, event -> isIncluded.test(event.hash));
-    return batch == null ? null : batch.endTime;
+  List<Event> listEvents(int tableId, RowKey key) {
+    long rowHash = hashRow(tableId, key);
+    List<Event> events = new ArrayList<>();
+    for (int index = firstLinks[toBucket(rowHash)] - 1; index >= 0; index = nextLinks[index] - 1) {
+      if (rowHashes[index] == rowHash) {
+        events.add(new Event(batches[index], Math.abs(clocks[index]), clocks[index] < 0));
+      }
+    }
+    return events;
   }
 
   /** Stops at a failure for which the merge holds {@code batch} as {@code apply_error}. */
@@ -112,93 +97,44 @@ final class RowEventIndex {
       batch.forEachChunk(
           chunk -> {
             for (Section section : chunk.decodeSections()) {
-              section.forEachRowWithSeenInsert(row -> consumer.accept(section.getTableId(), row));
+              section
+                  .readRowsWithSeenInserts()
+                  .forEachRemaining(row -> consumer.accept(section.getTableId(), row));
             }
           });
     } catch (SynclineException e) {
-      if (!Merger.isCausedByBatch(e)) {
+      if (!ApplyException.isCausedByBatch(e)) {
         throw e;
       }
     }
   }
 
-  static long hashRow(int tableId, RowState row) {
-    return new RowReference(tableId, row.key()).computeHash();
-  }
-
-  private @Nullable IndexedBatch findEvent(
-      long prefix, long beforeClock, Predicate<IndexedBatch> isIncluded) {
-    IndexedBatch latestBatch = null;
-    for (int index = -Arrays.binarySearch(entries, 0, entryCount, prefix | INDEX_MASK) - 2;
-        index >= 0 && (entries[index] & ~INDEX_MASK) == prefix;
-        index--) {
-      int batchIndex = (int) (entries[index] & INDEX_MASK);
-      IndexedBatch batch = batches.get(batchIndex);
-      if (unappliedIndexes.get(batchIndex)
-          && batch.endTime.clock() < beforeClock
-          && (latestBatch == null || batch.endTime.isAfter(latestBatch.endTime))
-          && isIncluded.test(batch)) {
-        latestBatch = batch;
-      }
+  private void addEvent(long rowHash, long clock, IndexedBatch batch) {
+    if (eventCount == clocks.length) {
+      rowHashes = Arrays.copyOf(rowHashes, 2 * eventCount);
+      clocks = Arrays.copyOf(clocks, 2 * eventCount);
+      batches = Arrays.copyOf(batches, 2 * eventCount);
+      nextLinks = new int[2 * eventCount];
+      firstLinks = new int[2 * eventCount];
+      IntStream.range(0, eventCount).forEach(this::linkEvent);
     }
-    return latestBatch;
+    rowHashes[eventCount] = rowHash;
+    clocks[eventCount] = clock;
+    batches[eventCount] = batch;
+    linkEvent(eventCount++);
   }
 
-  private void addResidualBatch(Batch batch) {
-    try {
-      addBatch(batch);
-    } catch (StorageException e) {
-      throw e;
-    } catch (SynclineException expected) {
-      // A damaged block must not stop merges. Its migration fetches it again.
-    }
+  private void linkEvent(int index) {
+    int bucket = toBucket(rowHashes[index]);
+    nextLinks[index] = firstLinks[bucket];
+    firstLinks[bucket] = index + 1;
   }
 
-  private void markUnapplied(Hash hash) {
-    Integer index = indexesByHash.get(hash);
-    if (index != null) {
-      unappliedIndexes.set(index);
-    }
+  private int toBucket(long rowHash) {
+    return Long.hashCode(rowHash) & (firstLinks.length - 1);
   }
 
-  private boolean hasCapacity() {
-    return entryCount + batches.size() * ENTRIES_PER_BATCH < MAX_ENTRY_COUNT;
-  }
-
-  private void addBatch(Batch batch) {
-    int index = batches.size();
-    if (!hasCapacity() || indexesByHash.putIfAbsent(batch.hash(), index) != null) {
-      return;
-    }
-    int siteId = batch.header().siteId();
-    IndexedBatch previous = lastBatchesBySiteId.get(siteId);
-    Hash segmentHash =
-        previous != null && previous.hash.equals(batch.header().predecessor())
-            ? previous.segmentHash
-            : batch.hash();
-    IndexedBatch indexed =
-        new IndexedBatch(
-            batch.hash(),
-            new Timestamp(batch.header().maxClock(), siteId),
-            segmentHash,
-            siteId == Migration.RESIDUAL_SITE_ID ? batch.header().schemaVersion() : 0);
-    batches.add(indexed);
-    lastBatchesBySiteId.put(siteId, indexed);
-    unappliedIndexes.set(index);
-    forEachReadableRow(
-        batch,
-        (tableId, row) -> {
-          if ((row.isVisible() || row.deleteTime() != null) && hasCapacity()) {
-            if (entryCount == entries.length) {
-              entries = Arrays.copyOf(entries, (int) Math.min(MAX_ENTRY_COUNT, 2L * entryCount));
-            }
-            entries[entryCount++] =
-                toPrefix(hashRow(tableId, row)) | (row.isVisible() ? 0 : DELETE_BIT) | index;
-          }
-        });
-  }
-
-  private static long toPrefix(long rowHash) {
-    return rowHash & ~(DELETE_BIT | INDEX_MASK);
+  private static long hashRow(int tableId, RowKey key) {
+    return new RowReference(tableId, key).computeHash();
   }
 }

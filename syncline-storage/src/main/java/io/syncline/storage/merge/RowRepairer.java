@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -7,26 +8,24 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
-import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.integrity.Differences;
-import io.syncline.storage.integrity.HeldValues;
+import io.syncline.storage.integrity.DisputedValueStore;
+import io.syncline.storage.integrity.ExcludedRowHashes;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
-import io.syncline.storage.integrity.UnsettledRows;
-import io.syncline.storage.row.RowClockStore;
-import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.RowOperation;
 import io.syncline.storage.row.RowValues;
-import io.syncline.storage.row.SqlTableWriter;
-import io.syncline.storage.row.TableWriter;
-import io.syncline.storage.schema.definition.VersionDependentIndexes;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.schema.VersionDependentIndexes;
+import io.syncline.storage.upgrade.ConvertedDeletes;
+import io.syncline.storage.upgrade.ConvertedInserts;
+import io.syncline.storage.upgrade.RekeyedRows;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the decisions of a content comparison. Rows with unsealed edits are left as they are. */
@@ -34,7 +33,7 @@ public final class RowRepairer {
   private final MergeStores stores;
   private final Database database;
 
-  RowRepairer(MergeStores stores) {
+  public RowRepairer(MergeStores stores) {
     this.stores = stores;
     database = stores.database;
   }
@@ -44,18 +43,29 @@ public final class RowRepairer {
    * keys.
    */
   public MergeResult applyRepairs(List<RowRepair> repairs) {
+    return writeRows(
+        (catalog, result) -> {
+          ConvertedInserts inserts = new ConvertedInserts(stores.schema, stores.unsealedRows);
+          for (RowRepair repair : repairs) {
+            if (isUnchanged(repair.compared(), catalog) && !inserts.tryAddMove(repair)) {
+              applyRepair(repair, result);
+            }
+          }
+          MergeTransaction transaction = new MergeTransaction(stores);
+          transaction.applyBatches(inserts.sealMoves());
+          result.addResult(transaction.getResult());
+        });
+  }
+
+  private MergeResult writeRows(BiConsumer<Catalog, MergeResult> work) {
     return stores.connection.callInTransaction(
-        false,
+        Durability.DEFERRED,
         () -> {
           Catalog catalog = stores.schema.getCatalog();
-          try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
-            writer.prepareMerge();
-          }
-          stores.unsealedRows.updateIndex(catalog);
           MergeResult result = new MergeResult();
-          repairs.stream()
-              .filter(repair -> isUnchanged(repair.compared(), catalog))
-              .forEach(repair -> applyRepair(repair, result));
+          ChangeWriter.prepareMerge(stores, result);
+          stores.unsealedRows.updateIndex(catalog);
+          work.accept(catalog, result);
           return result;
         });
   }
@@ -65,8 +75,8 @@ public final class RowRepairer {
    * compute differently. It holds the write lock for as long as that takes.
    */
   public void rebuildIndexes(String tableName) {
-    stores.connection.callInTransaction(
-        false,
+    stores.connection.runInTransaction(
+        Durability.DEFERRED,
         () -> {
           List<String> exemptIndexes =
               VersionDependentIndexes.listExemptIndexes(database, tableName);
@@ -79,29 +89,60 @@ public final class RowRepairer {
               .filter(name -> !exemptIndexes.contains(name))
               .forEach(
                   name -> database.executeScript("REINDEX main." + SqlText.quoteIdentifier(name)));
-          return true;
         });
   }
 
-  /** Deletes the corrupt row clocks. A comparison then restores them. */
-  public void discardCorruptClocks() {
-    stores.connection.callInTransaction(
-        false,
-        () -> {
-          new RowClockStore(database).discardCorruptBlocks(stores.schema.getCatalog());
-          return true;
-        });
-  }
-
-  /** Runs {@link HeldValues#releaseDroppedTables} in one transaction. */
+  /** Runs {@link DisputedValueStore#releaseDroppedTables} in one transaction. */
   public void releaseDroppedTables() {
-    stores.connection.callInTransaction(
-        false,
-        () -> {
-          new HeldValues(database)
-              .releaseDroppedTables(stores.schema.getCatalog(), stores.clock.getEpochMillis());
-          return true;
-        });
+    stores.connection.runInTransaction(
+        Durability.DEFERRED,
+        () ->
+            new DisputedValueStore(database)
+                .releaseDroppedTables(stores.schema.getCatalog(), stores.clock.getEpochMillis()));
+  }
+
+  /** Repeats, as edits of this site, the merged edits of the {@link RekeyedRows}. */
+  public MergeResult forwardRekeyedEdits() {
+    RekeyedRows rekeyedRows = new RekeyedRows(database);
+    if (rekeyedRows.listPendingRows(stores.schema.getCatalog()).isEmpty()) {
+      return new MergeResult();
+    }
+    try {
+      return writeRows(
+          (catalog, result) ->
+              rekeyedRows.listPendingRows(catalog).forEach(row -> forwardEdits(row, result)));
+    } catch (SynclineException e) {
+      if (!ApplyException.isCausedByBatch(e)) {
+        throw e;
+      }
+      // Merges must go on. The authors list these edits as conflicts.
+      return writeRows(
+          (catalog, result) ->
+              rekeyedRows.listPendingRows(catalog).forEach(rekeyedRows::removeRow));
+    }
+  }
+
+  /** Forwarding ends once the new row is deleted or the old key is inserted again. */
+  private void forwardEdits(RekeyedRows.PendingRow pending, MergeResult result) {
+    RekeyedRows rekeyedRows = new RekeyedRows(database);
+    Table table = pending.table();
+    RowVersion row =
+        table.isDropped() ? null : RowVersion.readVersion(database, table, pending.newKey());
+    if (row == null
+        || row.values() == null
+        || RowVersion.readVersion(database, table, pending.merged().key()).values() != null) {
+      rekeyedRows.removeRow(pending);
+      return;
+    }
+    if (stores.unsealedRows.findEdits(table, row.key()) != null) {
+      return;
+    }
+    RowVersion edited =
+        new RowVersion(table, row.key(), row.clock(), pending.applyWrites(row.values()));
+    rekeyedRows.markForwarded(pending);
+    if (!row.values().equals(edited.values())) {
+      editRow(row, edited, result);
+    }
   }
 
   private boolean isUnchanged(RowVersion compared, Catalog catalog) {
@@ -115,19 +156,12 @@ public final class RowRepairer {
 
   private void applyRepair(RowRepair repair, MergeResult result) {
     Differences differences = new Differences(database);
-    HeldValues heldValues = new HeldValues(database);
+    DisputedValueStore heldValues = new DisputedValueStore(database);
     long nowMillis = stores.clock.getEpochMillis();
     RowVersion compared = repair.compared();
     boolean isDeleteUnsent =
         new ConvertedDeletes(database, stores.siteId).explainsDifference(repair);
-    Optional<RowVersion> duplicate =
-        new ConvertedInserts(database, stores.siteId)
-            .findDuplicate(repair)
-            .filter(row -> stores.unsealedRows.findEdits(row.table(), row.key()) == null);
-    duplicate.ifPresent(row -> deleteRow(row, result));
-    switch (isDeleteUnsent || duplicate.isPresent()
-        ? RowRepair.Action.REPLICATE
-        : repair.action()) {
+    switch (isDeleteUnsent ? RowRepair.Action.REPLICATE : repair.action()) {
       case REPLACE -> {
         storeVersion(compared, Objects.requireNonNull(repair.other()), result);
         differences.addDifference(repair, true, nowMillis);
@@ -152,7 +186,7 @@ public final class RowRepairer {
       }
       case RESTORE -> {
         RowVersion restored = Objects.requireNonNull(repair.other());
-        replaceRow(compared, restored);
+        replaceRow(compared, restored, result);
         heldValues.updateListing(restored, /* isLoadPossible= */ false, nowMillis);
         differences.addSuspect(repair, nowMillis);
       }
@@ -163,7 +197,7 @@ public final class RowRepairer {
 
   /** Returns whether {@code row} showed the replacement of a held value. */
   private boolean replicateHeldValues(RowVersion row, MergeResult result) {
-    HeldValues heldValues = new HeldValues(database);
+    DisputedValueStore heldValues = new DisputedValueStore(database);
     RowVersion restored = heldValues.restoreValues(row);
     if (restored.hasSameContents(row)) {
       heldValues.updateListing(row, /* isLoadPossible= */ true, stores.clock.getEpochMillis());
@@ -176,14 +210,14 @@ public final class RowRepairer {
     }
     boolean blocksQuarantine =
         !row.isConsistent()
-            && UnsettledRows.listBlockingRows(database, stores.schema.getCatalog())
+            && ExcludedRowHashes.listBlockingRows(database, stores.schema.getCatalog())
                 .contains(row.getReference());
     storeVersion(row, restored, result);
     if (blocksQuarantine) {
       // An INSERT would overwrite the quarantined edits, which can apply now.
       new Differences(database)
           .addDifference(
-              new RowRepair(RowRepair.Action.LIST, restored, row, HeldValues.SNAPSHOT_NAME),
+              new RowRepair(RowRepair.Action.LIST, restored, row, DisputedValueStore.SNAPSHOT_NAME),
               false,
               stores.clock.getEpochMillis());
     } else {
@@ -212,7 +246,7 @@ public final class RowRepairer {
     for (Cell cell : listChangedCells(row, replacement)) {
       int index = table.getCellColumns().indexOf(table.getColumn(cell.columnId()));
       Cell write = state.findCell(cell.columnId());
-      new HeldValues(database)
+      new DisputedValueStore(database)
           .holdValue(
               row.getReference(),
               cell.requireValue(),
@@ -223,53 +257,37 @@ public final class RowRepairer {
   }
 
   private void storeVersion(RowVersion compared, RowVersion replacement, MergeResult result) {
-    replaceRow(compared, replacement);
-    HeldValues heldValues = new HeldValues(database);
+    replaceRow(compared, replacement, result);
+    DisputedValueStore heldValues = new DisputedValueStore(database);
     heldValues.releaseTransformedValues(compared, replacement);
     heldValues.updateListing(
         replacement, /* isLoadPossible= */ false, stores.clock.getEpochMillis());
-    result.addChangedKeys(compared.table(), Stream.of(compared.key()));
+
     result.addAppliedEdits(1);
   }
 
-  void replaceRow(RowVersion compared, RowVersion replacement) {
-    Table table = compared.table();
+  void replaceRow(RowVersion compared, RowVersion replacement, CommitListener listener) {
     RowKey key = compared.key();
-    if (!Objects.equals(compared.values(), replacement.values())) {
-      try (TableWriter writer = new SqlTableWriter(database, table)) {
-        List<Cell> cells = listChangedCells(replacement, compared);
-        RowOperation operation =
-            replacement.values() == null
-                ? RowOperation.ofDelete(key)
-                : compared.values() == null
-                    ? RowOperation.ofUpsert(key, cells)
-                    : RowOperation.ofUpdate(key, cells);
-        if (!writer.writeRow(RowState.ofUpdate(key, cells), operation)) {
-          throw new ApplyException(
-              Text.format(
-                  "cannot repair key=%s of table %s: a local_* trigger or unique index rejected the write",
-                  key, table.getName()));
-        }
-      }
+    List<Cell> cells = listChangedCells(replacement, compared);
+    RowOperation operation =
+        replacement.values() == null
+            ? RowOperation.ofDelete(key)
+            : compared.values() == null
+                ? RowOperation.ofUpsert(key, cells)
+                : RowOperation.ofUpdate(key, cells);
+    boolean hasSameValues = Objects.equals(compared.values(), replacement.values());
+    try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
+      writer.setListener(listener);
+      writer.writeRepairedRow(
+          compared.table(), key, hasSameValues ? null : operation, replacement.clock());
+      writer.flushWrites();
     }
-    RowClocks clocks = new RowClocks(database);
-    RowClocks.Cursor cursor = clocks.openCursor(table);
-    if (replacement.clock() == null) {
-      cursor.removeClock(key);
-    } else {
-      cursor.putClock(replacement.clock(), true);
-      stores.advanceClock(replacement.clock().getMaxClock());
-    }
-    cursor.finish();
-    clocks.flushBlocks();
   }
 
-  /** Deletes {@code row}, and records that as an edit. */
-  private void deleteRow(RowVersion row, MergeResult result) {
-    RowVersion absent = new RowVersion(row.table(), row.key(), row.clock(), null);
-    replaceRow(row, absent);
-    recordEdit(absent, row);
-    result.addChangedKeys(row.table(), Stream.of(row.key()));
+  private void editRow(RowVersion row, RowVersion edited, MergeResult result) {
+    replaceRow(row, edited, result);
+    recordEdit(edited, row);
+
     result.addAppliedEdits(1);
   }
 

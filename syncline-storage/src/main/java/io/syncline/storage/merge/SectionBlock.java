@@ -48,11 +48,11 @@ final class SectionBlock {
     }
   }
 
-  /** Sorts {@code entries}, and overwrites {@code scratch}. */
-  SectionBlock(List<Entry> entries, ByteWriter scratch) {
+  /** Sorts {@code entries}, and overwrites {@code scratch} and {@code packed}. */
+  SectionBlock(List<Entry> entries, ByteWriter scratch, ByteWriter packed) {
     entries.sort((left, right) -> left.firstKey.compareTo(right.firstKey));
     scratch.clear();
-    ByteWriter packed = new ByteWriter();
+
     for (Entry entry : entries) {
       packed.clear();
       entry.section.pack(packed);

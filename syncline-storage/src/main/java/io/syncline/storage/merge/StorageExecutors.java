@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * The threads that a replica uses besides its caller's.
@@ -44,8 +45,20 @@ public record StorageExecutors(
         compute, parallelism, executor, equals(PARALLEL) ? CHECKPOINT_DELAY_MILLIS : 0);
   }
 
+  /**
+   * Runs {@code worker} up to {@code maxCount} times at once, and waits for all, even after a
+   * failure.
+   */
+  public void runWorkers(int maxCount, Runnable worker) {
+    awaitResult(
+        CompletableFuture.allOf(
+            Stream.generate(() -> CompletableFuture.runAsync(worker, compute))
+                .limit(Math.min(maxCount, parallelism))
+                .toArray(CompletableFuture<?>[]::new)));
+  }
+
   /** Waits for {@code future}, and throws the exception of its task. */
-  static <T> T awaitResult(CompletableFuture<T> future) {
+  public static <T> T awaitResult(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {

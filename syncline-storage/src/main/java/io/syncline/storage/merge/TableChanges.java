@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -10,7 +11,6 @@ import io.syncline.storage.batch.DroppedValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 
 /**
  * Changes to one table, in key order.
@@ -19,14 +19,14 @@ import java.util.function.Predicate;
  * @param unfoldedRows the changes that {@code rows} joins, one per row and batch
  * @param droppedRows the cells of dropped columns, unfolded so that every author's value is kept
  */
-record TableChanges(
+public record TableChanges(
     Table table, List<RowState> rows, List<RowState> unfoldedRows, List<RowState> droppedRows) {
-  TableChanges(Table table) {
+  public TableChanges(Table table) {
     this(table, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   }
 
   /** Takes rows that each come from one batch. */
-  TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows) {
+  public TableChanges(Table table, List<RowState> rows, List<RowState> droppedRows) {
     this(table, rows, rows, droppedRows);
   }
 
@@ -42,49 +42,37 @@ record TableChanges(
     }
   }
 
-  /** Returns only the deleted rows if {@code selectsDeletes}, and otherwise everything else. */
-  TableChanges selectRows(boolean selectsDeletes) {
-    return selectRows(
-        row -> isDelete(row) == selectsDeletes, /* includesDroppedRows= */ !selectsDeletes);
-  }
-
-  TableChanges selectRows(Predicate<RowState> filter, boolean includesDroppedRows) {
-    TableChanges selected =
-        new TableChanges(
-            table,
-            new ArrayList<>(),
-            new ArrayList<>(),
-            includesDroppedRows ? droppedRows : List.of());
-    forEachRow(
-        (row, unfolded) -> {
-          if (filter.test(row)) {
-            selected.rows.add(row);
-            selected.unfoldedRows.addAll(unfolded);
-          }
-        });
-    return selected;
-  }
-
-  static boolean isDelete(RowState row) {
-    return row.deleteTime() != null && !row.isVisible();
-  }
-
   /** Folds in a change whose key is not less than the previous one's. */
-  void addChange(RowState change) {
+  public void addChange(RowState change) {
     RowState live = separateDroppedCells(change);
     int lastIndex = rows.size() - 1;
+    // Only the unfolded change keeps the INSERT that an UPDATE has seen.
+    RowState joinable =
+        live.insertTime() != null || live.insertReplacedTime().equals(ReplacedTime.UNKNOWN)
+            ? live
+            : new RowState(
+                live.key(),
+                null,
+                live.deleteTime(),
+                live.cells(),
+                ReplacedTime.UNKNOWN,
+                live.deletedRow());
     if (lastIndex >= 0 && rows.get(lastIndex).key().equals(live.key())) {
-      rows.set(lastIndex, rows.get(lastIndex).join(live));
+      rows.set(lastIndex, rows.get(lastIndex).join(joinable));
       unfoldedRows.add(live);
     } else if (!live.cells().isEmpty() || live.insertTime() != null || live.deleteTime() != null) {
-      rows.add(live);
+      rows.add(joinable);
       unfoldedRows.add(live);
     }
   }
 
   private RowState separateDroppedCells(RowState change) {
     if (table.isDropped()) {
-      droppedRows.add(DroppedValues.addInsertCell(change));
+      List<Cell> cells =
+          DroppedValues.addInsertCell(change).cells().stream()
+              .filter(cell -> !table.isConsumed(cell.columnId()))
+              .toList();
+      droppedRows.add(change.withCells(cells));
       return RowState.ofUpdate(change.key(), List.of());
     }
     boolean hasDroppedCell = false;
@@ -97,7 +85,7 @@ record TableChanges(
     List<Cell> liveCells = new ArrayList<>(change.cells().size());
     List<Cell> droppedCells = new ArrayList<>(1);
     for (Cell cell : change.cells()) {
-      if (isDropped(cell)) {
+      if (isDropped(cell) && !table.isConsumed(cell.columnId())) {
         droppedCells.add(cell);
       }
       if (!isDropped(cell) || table.getLineage().isSource(cell.columnId())) {

@@ -60,23 +60,6 @@ final class TableInput {
     }
   }
 
-  /** Returns whether a selected batch deletes a row. Call it before {@link #foldRows}. */
-  boolean hasDeletes(Table table) {
-    for (SpillBuffer.Block block : blocks) {
-      byte[] bytes = block.openRange(0, block.getSize()).readBytes(block.getSize());
-      TableReducer reducer =
-          new TableReducer(
-              table, List.of(new SectionBlock.Reader(bytes, selectedBatchIndexes)), spillDirectory);
-      while (reducer.hasRows()) {
-        if (reducer.foldNextBlock().rows().stream()
-            .anyMatch(row -> row.deleteTime() != null && !row.isVisible())) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   private List<SectionBlock.Reader> takeBlocks(long maxByteCount) {
     List<SectionBlock.Reader> readers = new ArrayList<>();
     for (long takenCount = 0; takenCount < maxByteCount && !blocks.isEmpty(); ) {

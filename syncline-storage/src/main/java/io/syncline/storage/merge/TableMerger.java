@@ -8,15 +8,16 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
-import io.syncline.storage.batch.MissedEdits;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.batch.MissedEditStore;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.conflict.ReplacedTimes;
+import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.List;
@@ -26,13 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins changes into one table: looks up each row's clock, lets {@link RowResolver} decide, and
- * passes the result to a {@link TableWriter}. Keys must ascend.
+ * passes the result to a {@link CommitListener} and a {@link TableWriter}. Keys must ascend.
  */
 final class TableMerger implements AutoCloseable {
 
   private final ShadowedRows shadowedRows;
   private final Table table;
   private final TableWriter writer;
+  private final CommitListener listener;
   private final InternalRowWriter internalWriter;
   private final SqliteEvaluator evaluator;
   private final RowResolver resolver;
@@ -50,6 +52,7 @@ final class TableMerger implements AutoCloseable {
       Table table,
       RowClocks.Cursor clocks,
       TableWriter writer,
+      CommitListener listener,
       InternalRowWriter internalWriter,
       BiConsumer<Column, RowState> failureListener,
       BiConsumer<RowState, Cell> ignoredWriteListener,
@@ -58,6 +61,7 @@ final class TableMerger implements AutoCloseable {
     this.table = table;
     this.clocks = clocks;
     this.writer = writer;
+    this.listener = listener;
     this.internalWriter = internalWriter;
     evaluator = new SqliteEvaluator(table);
     resolver = new RowResolver(table, writer, new RowDeriver(table, evaluator, failureListener));
@@ -73,12 +77,23 @@ final class TableMerger implements AutoCloseable {
     return nextTable.getId() == table.getId() && clocks.isBefore(nextKey);
   }
 
-  /** Merges a change that the table does not show yet. */
+  /**
+   * Merges a change that the table does not show yet. With {@code checksRow}, it can throw a {@link
+   * MissingRowException}.
+   */
   void mergeReceivedRow(
-      RowState change, List<RowState> unfoldedChanges, UnsealedRows unsealedRows) {
+      RowState change,
+      List<RowState> unfoldedChanges,
+      UnsealedRows unsealedRows,
+      boolean checksRow) {
     RowState clock = clocks.findClock(change.key());
     RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
     RowResolver.Resolution resolution = resolveReceivedRow(change, clock, unsealedEdits);
+    if (checksRow
+        && RowDependencies.isRowMissing(
+            unfoldedChanges, clock, resolution.clock(), unsealedEdits)) {
+      throw new MissingRowException();
+    }
     conflicts.examineReceivedRow(unfoldedChanges, clock, resolution.clock(), unsealedEdits);
     writeResolution(change, resolution, clock, unfoldedChanges);
   }
@@ -140,6 +155,9 @@ final class TableMerger implements AutoCloseable {
       RowResolver.Resolution resolution,
       @Nullable RowState clock,
       List<RowState> unfoldedChanges) {
+    if (resolution.operation() != null) {
+      listener.onRowChange(table, change, resolution.operation(), writer);
+    }
     if (!writer.writeRow(change, resolution.operation())) {
       throw createWriteError("key=" + change.key());
     }
@@ -153,7 +171,7 @@ final class TableMerger implements AutoCloseable {
 
   private void reportIgnoredWrites(RowState change, RowState merged) {
     for (Cell write : change.cells()) {
-      if (MissedEdits.isListedAuthor(siteId, write.timestamp().siteId())
+      if (MissedEditStore.isListedAuthor(siteId, write.timestamp().siteId())
           && ignoredWrites.isIgnored(merged, write)) {
         ignoredWriteListener.accept(merged, write);
       }

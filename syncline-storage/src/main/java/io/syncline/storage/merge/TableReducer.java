@@ -7,8 +7,6 @@ import io.syncline.storage.row.ValueSpool;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
-import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the sorted sections of one table into blocks of folded rows. A section is opened only when
@@ -20,29 +18,15 @@ final class TableReducer {
 
   private final Table table;
   private final Path spillDirectory;
-  private final PriorityQueue<Cursor> cursors = new PriorityQueue<>();
+  private final KeyHeap<Cursor> cursors = new KeyHeap<>();
 
-  private abstract class Cursor implements Comparable<Cursor> {
-    RowKey key = RowKey.MINIMUM;
-
-    /** Returns the row at {@code key}, and queues the cursors of the rows after it. */
-    abstract RowState takeRow();
-
-    final void queueAt(@Nullable RowKey nextKey) {
-      if (nextKey != null) {
-        key = nextKey;
-        cursors.add(this);
-      }
-    }
-
-    @Override
-    public final int compareTo(Cursor other) {
-      return key.compareTo(other.key);
-    }
+  private interface Cursor {
+    /** Returns the row at the least key, and queues the cursors of the rows after it. */
+    RowState takeRow();
   }
 
   /** The unopened sections of a block. */
-  private final class BlockCursor extends Cursor {
+  private final class BlockCursor implements Cursor {
     private final SectionBlock.Reader sections;
 
     BlockCursor(SectionBlock.Reader sections) {
@@ -50,14 +34,19 @@ final class TableReducer {
     }
 
     @Override
-    RowState takeRow() {
-      SectionCursor section = new SectionCursor(sections.readSection(table.getId()).readRows());
-      queueAt(sections.readFirstKey());
-      return section.takeRow();
+    public RowState takeRow() {
+      Iterator<RowState> rows = sections.readSection(table.getId()).readRowsWithSeenInserts();
+      cursors.replaceLeastKey(sections.readFirstKey());
+      RowState taken = rows.next();
+      if (rows.hasNext()) {
+        SectionCursor section = new SectionCursor(rows);
+        cursors.addElement(section.row.key(), section);
+      }
+      return taken;
     }
   }
 
-  private final class SectionCursor extends Cursor {
+  private final class SectionCursor implements Cursor {
     private final Iterator<RowState> laterRows;
     private RowState row;
 
@@ -67,11 +56,13 @@ final class TableReducer {
     }
 
     @Override
-    RowState takeRow() {
+    public RowState takeRow() {
       RowState taken = row;
       if (laterRows.hasNext()) {
         row = laterRows.next();
-        queueAt(row.key());
+        cursors.replaceLeastKey(row.key());
+      } else {
+        cursors.replaceLeastKey(null);
       }
       return taken;
     }
@@ -80,7 +71,12 @@ final class TableReducer {
   TableReducer(Table table, List<SectionBlock.Reader> blocks, Path spillDirectory) {
     this.spillDirectory = spillDirectory;
     this.table = table;
-    blocks.forEach(block -> new BlockCursor(block).queueAt(block.readFirstKey()));
+    for (SectionBlock.Reader block : blocks) {
+      RowKey firstKey = block.readFirstKey();
+      if (firstKey != null) {
+        cursors.addElement(firstKey, new BlockCursor(block));
+      }
+    }
   }
 
   boolean hasRows() {
@@ -94,11 +90,11 @@ final class TableReducer {
     long byteCount = 0;
     ValueSpool spool = new ValueSpool(spillDirectory);
     while (hasRows()
-        && (byteCount < MAX_BLOCK_BYTES || cursors.element().key.equals(previousKey))) {
-      RowState row = spool.addValues(cursors.remove().takeRow());
-      previousKey = row.key();
-      changes.addChange(row);
+        && (byteCount < MAX_BLOCK_BYTES || cursors.getLeastKey().equals(previousKey))) {
+      RowState row = cursors.getLeastElement().takeRow();
       byteCount += row.estimateHeapBytes();
+      previousKey = row.key();
+      changes.addChange(byteCount < MAX_BLOCK_BYTES ? row : spool.addValues(row));
     }
     return changes;
   }

@@ -1,6 +1,6 @@
 package io.syncline.storage.merge;
 
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.Optional;
 
@@ -13,11 +13,11 @@ public record WriterChoice(String writer, String reason) {
   private static final String WRITER_KEY = "merge_writer";
   private static final String REASON_KEY = "merge_writer_reason";
 
-  static WriterChoice ofPageWriter(String reason) {
+  public static WriterChoice ofPageWriter(String reason) {
     return new WriterChoice("page", reason);
   }
 
-  static WriterChoice ofSqlWriter(String reason) {
+  public static WriterChoice ofSqlWriter(String reason) {
     return new WriterChoice("sql", reason);
   }
 
@@ -31,7 +31,7 @@ public record WriterChoice(String writer, String reason) {
         REASON_KEY);
   }
 
-  void storeChoice(Metadata metadata) {
+  public void storeChoice(Metadata metadata) {
     metadata.setValue(WRITER_KEY, writer);
     metadata.setValue(REASON_KEY, reason);
   }

@@ -37,7 +37,7 @@ final class WriterSelector {
   Optional<String> findSqlWriterReason(List<Batch> batches) {
     if (mode == WriterMode.SQL) {
       return Optional.of(WriterMode.PROPERTY + "=sql");
-    } else if (Merger.countEdits(batches) < (mode == WriterMode.PAGE ? 1 : MIN_PAGE_EDIT_COUNT)) {
+    } else if (Batch.countEdits(batches) < (mode == WriterMode.PAGE ? 1 : MIN_PAGE_EDIT_COUNT)) {
       return Optional.of("the merge has fewer than " + MIN_PAGE_EDIT_COUNT + " edits");
     } else if (!PlanMemory.canPlan(batches.get(0))) {
       return Optional.of("one transaction is too large to plan in memory");

@@ -3,7 +3,7 @@ package io.syncline.storage.outbox;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
-import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.capture.OutboxRecordKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param priorValues cells as they were before a start; null for an insert under a free key
  */
 record CapturedWrite(
-    RecordKind kind,
+    OutboxRecordKind kind,
     long sequence,
     long wallMillis,
     Table table,
@@ -30,6 +30,6 @@ record CapturedWrite(
   }
 
   boolean isEdit() {
-    return kind.isEnd() && (kind != RecordKind.UPDATE_END || !values.isEmpty());
+    return kind.isEnd() && (kind != OutboxRecordKind.UPDATE_END || !values.isEmpty());
   }
 }

@@ -5,23 +5,25 @@ import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockEvent.Kind;
 import io.syncline.core.clock.ClockHistory;
 import io.syncline.core.clock.ClockSample;
+import io.syncline.core.clock.MachineState;
 import io.syncline.core.time.Clock;
 import io.syncline.core.time.Uptime;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores what a site has observed about its wall clock, for {@link ClockHistory}. */
 final class ClockSamples {
   private static final String SELECT_SQL =
-      "SELECT sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis"
-          + " FROM _syncline_clock_event ";
+      "SELECT sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis, sleep_millis,"
+          + " slew_millis, is_physical FROM _syncline_clock_event ";
   private static final String CREATE_EVENT_TABLE_SQL =
       """
       CREATE TABLE _syncline_clock_event(
@@ -38,14 +40,21 @@ final class ClockSamples {
   /** The id of the newest stored event when {@link #lastReading} was taken. */
   private long lastEventId;
 
+  /** Whether the last edit had no anchor at the previous sample, whose write can have failed. */
+  private boolean isAnchorDue;
+
   ClockSamples(Database database, Clock clock) {
     this.database = database;
     this.clock = clock;
   }
 
-  static void createTables(Database database) {
+  static void createVersion3EventTable(Database database) {
     database.executeScript(CREATE_EVENT_TABLE_SQL);
     ProvisionalRefusals.extendTable(database);
+  }
+
+  static void createTables(Database database) {
+    createVersion3EventTable(database);
     database.executeScript(
         """
         CREATE TABLE _syncline_clock_refusal(
@@ -77,13 +86,13 @@ final class ClockSamples {
             DROP TABLE _syncline_old_event""",
             OutboxSql.WALL_MILLIS,
             OutboxSql.TABLE,
-            RecordKind.IS_START_SQL,
+            OutboxRecordKind.IS_START_SQL,
             CREATE_EVENT_TABLE_SQL));
   }
 
   /**
-   * Writes only if the wall clock stepped, the machine restarted, or the clock is behind an edit
-   * that this instance has not seen. {@code transactionRunner} runs that write.
+   * Writes only if the wall clock stepped, the machine restarted, or an edit that this instance has
+   * not seen is ahead of the clock or has no anchor. {@code transactionRunner} runs that write.
    */
   void recordSample(Consumer<Runnable> transactionRunner) {
     long eventId = getLastEventId();
@@ -98,11 +107,29 @@ final class ClockSamples {
             .filter(event -> event.sample().isContinuedBy(sample))
             .isPresent();
     if (isContinuous && sample.wallMillis() >= lastEditMillis) {
-      lastReading = new ClockEvent(sequence, Kind.READING, sample, 0);
+      lastReading = createReading(sequence, sample);
       lastEventId = eventId;
+      isAnchorDue = (isAnchorDue || lastEditMillis != 0) && lacksAnchor(sequence);
+      if (isAnchorDue) {
+        database.runOptionalTransaction(() -> recordEvent(Kind.READING, 0));
+      }
     } else {
       transactionRunner.accept(() -> recordEvent(Kind.READING, 0));
     }
+  }
+
+  private ClockEvent createReading(long sequence, ClockSample sample) {
+    return new ClockEvent(
+        sequence, Kind.READING, sample, 0, MachineState.read(clock, /* hasSeenError= */ false));
+  }
+
+  private boolean lacksAnchor(long sequence) {
+    long editMillis = getLastEditMillis();
+    return findLastEvent("")
+        .filter(event -> event.sequence() < sequence)
+        .filter(
+            event -> editMillis - event.sample().wallMillis() > ClockSample.ANCHOR_INTERVAL_MILLIS)
+        .isPresent();
   }
 
   /** Stores a sample of the present time. Needs the write lock, so that every edit precedes it. */
@@ -114,8 +141,9 @@ final class ClockSamples {
    * Takes the clock of a refusing depot as {@code depotSample}, for {@link ProvisionalRefusals}.
    */
   void recordEvent(Kind kind, long offsetMillis, @Nullable ClockSample depotSample) {
+    MachineState machine = MachineState.read(clock, hasSeenError(offsetMillis));
     ClockEvent event =
-        new ClockEvent(getLastSequence(), kind, ClockSample.read(clock), offsetMillis);
+        new ClockEvent(getLastSequence(), kind, ClockSample.read(clock), offsetMillis, machine);
     // After another process has stored an event, the earlier reading would be out of order.
     if (lastReading != null
         && lastEventId == getLastEventId()
@@ -128,6 +156,34 @@ final class ClockSamples {
     } else {
       removeRedundantEvents();
     }
+  }
+
+  /** Returns whether a depot or the uptime has shown an error since the last passed check. */
+  private boolean hasSeenError(long offsetMillis) {
+    ClockSample sample = ClockSample.read(clock);
+    return Math.abs(offsetMillis) > Clock.MAX_SKEW_MILLIS
+        || findLastEvent("")
+            .filter(
+                last ->
+                    last.sample().measureStep(sample).orElse(0) > Clock.MAX_SKEW_MILLIS
+                        || (last.kind() != Kind.ACCEPTANCE
+                            && last.machine().slewMillis().isPresent()))
+            .isPresent();
+  }
+
+  /** Makes the forward steps since a check that preceded {@code endMillis} count as pauses. */
+  void excuseForwardStep(long stepMillis, long endMillis) {
+    findLastEvent("WHERE kind = 'ACCEPTANCE'")
+        .filter(check -> check.sample().wallMillis() <= endMillis + Clock.MAX_SKEW_MILLIS)
+        .ifPresent(
+            check ->
+                database.execute(
+                    """
+                    UPDATE _syncline_clock_event SET is_physical = 0
+                    WHERE origin_id = ? AND abs(wall_millis - uptime_millis - ?) <= ?""",
+                    check.sample().uptime().originId(),
+                    check.sample().wallMillis() - check.sample().uptime().millis() + stepMillis,
+                    Clock.MAX_SKEW_MILLIS));
   }
 
   /** Returns whether the clock has run for {@code ageMillis} since the last event, with no step. */
@@ -203,7 +259,7 @@ final class ClockSamples {
     return database.queryLong(
         Text.format(
             "SELECT %s FROM %s WHERE %s ORDER BY sequence %s LIMIT 1",
-            OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL, sortOrder));
+            OutboxSql.WALL_MILLIS, OutboxSql.TABLE, OutboxRecordKind.IS_START_SQL, sortOrder));
   }
 
   /** Returns the later of the wall times of the last edit and the last event. */
@@ -231,7 +287,8 @@ final class ClockSamples {
 
   /**
    * Of checks without an edit or a step between them, the first and the last are needed. A reading
-   * is needed next to a step, if it is behind an edit, or if it is the last one before edits.
+   * is needed next to a step, before a sleep, after slewing, if it is behind an edit, or if it is
+   * the last one before edits.
    */
   private boolean isRedundant(ClockEvent previous, ClockEvent event, ClockEvent next) {
     if (event.kind() != next.kind()
@@ -243,11 +300,15 @@ final class ClockSamples {
     if (event.kind() != Kind.READING) {
       return previous.kind() == event.kind() && previous.sequence() == next.sequence();
     }
+    if (Math.abs(previous.measureSlew(event)) >= ClockSample.ANCHOR_INTERVAL_MILLIS) {
+      return false;
+    }
     long earlierEditMillis = readLastEditMillisBetween(previous, event);
     long laterEditMillis = readLastEditMillisBetween(event, next);
     return earlierEditMillis == 0
         ? laterEditMillis == 0
         : earlierEditMillis <= event.sample().wallMillis()
+            && event.measureSleep(next) <= Clock.MAX_SKEW_MILLIS
             && laterEditMillis <= next.sample().wallMillis();
   }
 
@@ -256,7 +317,7 @@ final class ClockSamples {
     return database.queryLong(
         Text.format(
             "SELECT %s FROM %s WHERE sequence > ? AND sequence <= ? AND %s ORDER BY sequence DESC LIMIT 1",
-            OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL),
+            OutboxSql.WALL_MILLIS, OutboxSql.TABLE, OutboxRecordKind.IS_START_SQL),
         start.sequence(),
         end.sequence());
   }
@@ -275,22 +336,30 @@ final class ClockSamples {
         row.getLong(0),
         Kind.valueOf(row.getString(1)),
         new ClockSample(row.getLong(2), new Uptime(row.getLong(3), row.getLong(4))),
-        row.getLong(5));
+        row.getLong(5),
+        new MachineState(
+            row.getLong(6),
+            row.isNull(7) ? OptionalLong.empty() : OptionalLong.of(row.getLong(7)),
+            row.getBoolean(8)));
   }
 
   private void insertEvent(ClockEvent event) {
+    MachineState machine = event.machine();
     database.execute(
         """
         INSERT INTO _syncline_clock_event(
-          sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis)
-        VALUES(?, ?, ?, ?, ?, ?)""",
+          sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis, sleep_millis, slew_millis, is_physical)
+        VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?)""",
         event.sequence(),
         event.kind().name(),
         event.sample().wallMillis(),
         event.sample().uptime().originId(),
         event.sample().uptime().millis(),
-        event.offsetMillis());
-    lastReading = new ClockEvent(event.sequence(), Kind.READING, event.sample(), 0);
+        event.offsetMillis(),
+        machine.sleepMillis(),
+        machine.slewMillis().isPresent() ? machine.slewMillis().getAsLong() : null,
+        machine.isPhysical() ? 1 : 0);
+    lastReading = createReading(event.sequence(), event.sample());
     lastEventId = getLastEventId();
   }
 }

@@ -3,20 +3,23 @@ package io.syncline.storage.outbox;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
-import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.JulianDay;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Appends edits that no trigger saw to the outbox, as the triggers would have recorded them. */
 final class EditAppender {
-  /** The id of a continuation record without values that precedes the end of a repair. */
+  /**
+   * The id of a continuation record that precedes the end of a repair. Its value is the wall time
+   * of the repaired statement, in milliseconds.
+   */
   static final int REPAIR_MARKER_ID = 1;
 
   private final Database database;
@@ -29,10 +32,12 @@ final class EditAppender {
   }
 
   void appendEdit(Table table, RowState change) {
-    RecordKind endKind =
+    OutboxRecordKind endKind =
         change.insertTime() != null
-            ? RecordKind.INSERT_END
-            : change.deleteTime() != null ? RecordKind.DELETE_END : RecordKind.UPDATE_END;
+            ? OutboxRecordKind.INSERT_END
+            : change.deleteTime() != null
+                ? OutboxRecordKind.DELETE_END
+                : OutboxRecordKind.UPDATE_END;
     appendRecords(
         endKind,
         table,
@@ -40,52 +45,67 @@ final class EditAppender {
         change.cells().stream()
             .map(cell -> new ColumnValue(cell.columnId(), cell.requireValue()))
             .toList(),
-        false);
+        OptionalLong.empty());
   }
 
-  /** Appends an edit that completes the earlier records of its row, which also date it. */
-  void appendRepair(RecordKind endKind, Table table, List<Value> key, List<ColumnValue> cells) {
-    appendRecords(endKind, table, key, cells, true);
+  /** Appends an edit that completes the statement with the wall time {@code statementMillis}. */
+  void appendRepair(
+      OutboxRecordKind endKind,
+      Table table,
+      List<Value> key,
+      List<ColumnValue> cells,
+      long statementMillis) {
+    appendRecords(endKind, table, key, cells, OptionalLong.of(statementMillis));
   }
 
   private void appendRecords(
-      RecordKind endKind, Table table, List<Value> key, List<ColumnValue> cells, boolean isRepair) {
+      OutboxRecordKind endKind,
+      Table table,
+      List<Value> key,
+      List<ColumnValue> cells,
+      OptionalLong statementMillis) {
     List<Value> startValues = new ArrayList<>(key);
     startValues.add(0, julianDay);
     appendRecord(endKind.getStartKind(), table.getId(), startValues);
     List<Value> endValues = new ArrayList<>(key);
     for (ColumnValue cell : cells) {
-      if (endKind == RecordKind.UPDATE_END) {
-        appendRecord(RecordKind.CELL, cell.columnId(), List.of(cell.value()));
+      if (endKind == OutboxRecordKind.UPDATE_END) {
+        appendRecord(OutboxRecordKind.CELL, cell.columnId(), List.of(cell.value()));
       } else {
         endValues.add(cell.value());
       }
     }
-    if (isRepair) {
-      appendRecord(RecordKind.CONTINUATION, REPAIR_MARKER_ID, List.of());
-    }
+    statementMillis.ifPresent(
+        millis ->
+            appendRecord(
+                OutboxRecordKind.CONTINUATION, REPAIR_MARKER_ID, List.of(Value.ofInteger(millis))));
     appendRecord(endKind, table.getId(), endValues);
   }
 
   /** Makes the update whose start ends at {@code startSequence} write {@code cell}. */
   void replacePriorCell(long startSequence, ColumnValue cell) {
+    long sequence =
+        database.queryLong(
+            "SELECT sequence FROM "
+                + OutboxSql.TABLE
+                + " WHERE sequence <= ? AND operation = ? ORDER BY sequence DESC",
+            startSequence,
+            OutboxRecordKind.PRIOR_CELL.toOperation(cell.columnId()));
     database.execute(
-        Text.format(
-            """
-            UPDATE %1$s SET operation = ?, v0 = ? WHERE sequence = (
-              SELECT sequence FROM %1$s WHERE sequence <= ? AND operation = ? ORDER BY sequence DESC)""",
-            OutboxSql.TABLE),
-        RecordKind.CELL.toOperation(cell.columnId()),
+        "UPDATE "
+            + OutboxSql.TABLE
+            + " SET operation = ?, v0 = ? WHERE sequence = ? AND operation <> 0",
+        OutboxRecordKind.CELL.toOperation(cell.columnId()),
         cell.value(),
-        startSequence,
-        RecordKind.PRIOR_CELL.toOperation(cell.columnId()));
+        sequence);
+    new OutboxBackup(database).refreshRecords(sequence - 1, sequence);
   }
 
-  private void appendRecord(RecordKind kind, int id, List<Value> values) {
+  private void appendRecord(OutboxRecordKind kind, int id, List<Value> values) {
     int start = 0;
     for (String sql :
         OutboxSql.createAppends(kind, id, Collections.nCopies(values.size(), "?"), "")) {
-      int end = Math.min(values.size(), start + RecordKind.SLOT_COUNT);
+      int end = Math.min(values.size(), start + OutboxRecordKind.SLOT_COUNT);
       database.execute(sql, values.subList(start, end).toArray());
       start = end;
     }

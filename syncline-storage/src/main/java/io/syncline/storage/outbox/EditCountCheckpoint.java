@@ -1,8 +1,8 @@
 package io.syncline.storage.outbox;
 
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.Map;
 

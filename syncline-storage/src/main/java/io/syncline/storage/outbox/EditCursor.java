@@ -5,16 +5,21 @@ import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.capture.RecordKind;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
   private static final Comparator<Cell> COLUMN_ORDER = Comparator.comparingInt(Cell::columnId);
 
+  private final Database database;
+  private final Catalog catalog;
   private final WriteReader reader;
   private final CommitPoints.Cursor commitPoints;
   private final EditStamper stamper;
@@ -34,9 +41,13 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
   private @Nullable CapturedWrite nextWrite;
 
   EditCursor(
-      WriteReader reader, CommitPoints.Cursor commitPoints, ReadPosition position, int siteId) {
-    this.reader = reader;
-    this.commitPoints = commitPoints;
+      Database database, Catalog catalog, ReadPosition position, long maxSequence, int siteId) {
+    this.database = database;
+    this.catalog = catalog;
+    commitPoints = new CommitPoints(database).openCursor(position.sequence);
+    reader =
+        new WriteReader(
+            database, catalog, position.sequence, maxSequence, commitPoints.createCopy());
     this.position = position;
     stamper = new EditStamper(position.corrections);
     stamper.observeClock(position.clock);
@@ -68,7 +79,11 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
       throw new NoSuchElementException("no unsealed edit remains");
     }
     CommitPoints.Point point = commitPoints.findPrecedingPoint(write.sequence());
-    Timestamp timestamp = new Timestamp(stampWrite(write, point), siteId);
+    RowState change =
+        reader.getRepairedMillis().isPresent()
+            ? stampRepair(write, point, reader.getRepairedMillis().getAsLong())
+            : toChange(
+                write, new Timestamp(stampWrite(write, point, OptionalLong.empty()), siteId));
     position.sequence = write.sequence();
 
     nextWrite = readEditWrite();
@@ -76,21 +91,52 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
         nextWrite == null
             || commitPoints.findPrecedingPoint(nextWrite.sequence()).sequence() != point.sequence();
     return new UnsealedEdit(
-        write.sequence(),
-        point.schemaVersion(),
-        write.table().getId(),
-        toChange(write, timestamp),
-        isCommitPoint);
+        write.sequence(), point.schemaVersion(), write.table().getId(), change, isCommitPoint);
   }
 
-  private long stampWrite(CapturedWrite write, CommitPoints.Point point) {
+  private RowState stampRepair(CapturedWrite repair, CommitPoints.Point point, long markerMillis) {
+    if (!position.repairStamper.coversRepair(repair)) {
+      position.repairStamper = replayEditsBefore(repair);
+    }
+    RepairTimes times = position.repairStamper.getTimes(repair, markerMillis);
+    LongFunction<RowState> changeAtMillis =
+        millis ->
+            toChange(
+                repair, new Timestamp(stampWrite(repair, point, OptionalLong.of(millis)), siteId));
+    RowState change = changeAtMillis.apply(times.statementMillis());
+    for (Map.Entry<Long, Set<Integer>> later : times.laterColumnIdsByMillis().entrySet()) {
+      List<Cell> cells =
+          changeAtMillis.apply(later.getKey()).cells().stream()
+              .filter(cell -> later.getValue().contains(cell.columnId()))
+              .toList();
+      change = change.join(RowState.ofUpdate(repair.key(), cells));
+    }
+    return change;
+  }
+
+  /** Returns a stamper that covers {@code repair} and has seen the writes before it. */
+  private RepairStamper replayEditsBefore(CapturedWrite repair) {
+    ReadPosition start = new ReadPosition(position.firstSequence, position.editTimes);
+    start.corrections = position.corrections;
+    start.futureClock = position.futureClock;
+    start.repairStamper = RepairStamper.loadRepairs(database, catalog);
+    try (EditCursor edits = new EditCursor(database, catalog, start, repair.sequence(), siteId)) {
+      while (edits.nextWrite != null && edits.nextWrite.sequence() < repair.sequence()) {
+        edits.next();
+      }
+    }
+    return start.repairStamper;
+  }
+
+  private long stampWrite(
+      CapturedWrite write, CommitPoints.Point point, OptionalLong repairedMillis) {
     long seenClock = point.clock();
     boolean hasSeenFuture = seenClock >= position.futureClock;
     stamper.observeClock(hasSeenFuture ? 0 : seenClock);
     OptionalLong repairClock =
-        reader.isAtRepair()
+        repairedMillis.isPresent()
             ? position.repairStamper.stampRepair(
-                write,
+                repairedMillis.getAsLong(),
                 position.corrections,
                 point.sequence(),
                 hasSeenFuture ? 0 : seenClock,
@@ -114,8 +160,8 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
     CapturedWrite write = reader.readWrite();
     while (write != null && !write.isEdit()) {
       CapturedWrite next = reader.readWrite();
-      if (write.kind().isStart() && (next == null || !Reconciler.isPair(write, next))) {
-        position.repairStamper.addUnfinishedStart(write, position.clock);
+      if (write.kind().isStart() && !Reconciler.isExactStart(write, next)) {
+        position.repairStamper.addInexactStart(write, position.clock);
       }
       write = next;
     }
@@ -123,14 +169,14 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
   }
 
   private static RowState toChange(CapturedWrite write, Timestamp timestamp) {
-    if (write.kind() == RecordKind.DELETE_END) {
+    if (write.kind() == OutboxRecordKind.DELETE_END) {
       return RowState.ofDelete(write.key(), timestamp);
     }
     List<Cell> cells = new ArrayList<>(write.values().size());
     for (ColumnValue value : write.values()) {
       cells.add(new Cell(value.columnId(), timestamp, value.value()));
     }
-    if (write.kind() == RecordKind.INSERT_END) {
+    if (write.kind() == OutboxRecordKind.INSERT_END) {
       return RowState.ofInsert(write.key(), timestamp, cells);
     }
     cells.sort(COLUMN_ORDER);

@@ -3,10 +3,10 @@ package io.syncline.storage.outbox;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockHistory;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.JulianDay;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,7 +17,7 @@ final class EditTimes {
   private static final String SELECT_SQL =
       Text.format(
           "SELECT sequence, v0 FROM %s WHERE sequence > ? AND %s ORDER BY sequence",
-          OutboxSql.TABLE, RecordKind.IS_START_SQL);
+          OutboxSql.TABLE, OutboxRecordKind.IS_START_SQL);
 
   /** Consecutive start records with one wall time. */
   private static final class Run {
@@ -77,10 +77,7 @@ final class EditTimes {
   }
 
   private static void moveEvents(List<ClockEvent> events, long sequence, ClockHistory history) {
-    events.forEach(
-        event ->
-            history.addEvent(
-                new ClockEvent(sequence, event.kind(), event.sample(), event.offsetMillis())));
+    events.forEach(event -> history.addEvent(event.withSequence(sequence)));
     events.clear();
   }
 

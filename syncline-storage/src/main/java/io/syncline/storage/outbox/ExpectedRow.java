@@ -2,7 +2,8 @@ package io.syncline.storage.outbox;
 
 import io.syncline.core.codec.Hash;
 import io.syncline.core.value.Value;
-import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.capture.OutboxRecordKind;
+import io.syncline.storage.capture.ValueDigests;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,12 @@ final class ExpectedRow {
   /** By column id, the prior cells of the previous write if it started an update. */
   private final Map<Integer, UnrecordedCell> openCells = new HashMap<>();
 
+  /**
+   * For each column whose first record can be a digest, all values that later starts found in it.
+   */
+  private final Map<Integer, Set<Fingerprint>> abbreviatedValues = new HashMap<>();
+
+  private final WriteTimes times = new WriteTimes();
   private boolean isStarted;
   private boolean exists;
   private boolean hasMissedDelete;
@@ -37,7 +44,13 @@ final class ExpectedRow {
   private record UnrecordedCell(long startSequence, Fingerprint priorValue) {}
 
   /** Equal for equal values. It has only the hash of a long value, which bounds memory. */
-  private record Fingerprint(Class<? extends Value> type, Object content) {
+  record Fingerprint(Class<? extends Value> type, Object content) {
+    /** Returns those that a prior value can have if it was {@code cell}. */
+    static List<Fingerprint> listPriorForms(ColumnValue cell) {
+      return List.of(
+          of(cell), of(new ColumnValue(cell.columnId(), ValueDigests.computeDigest(cell.value()))));
+    }
+
     static Fingerprint of(ColumnValue cell) {
       Value value = cell.value();
       return new Fingerprint(
@@ -50,8 +63,10 @@ final class ExpectedRow {
 
   /** Takes the row's starts and ends in sequence order. */
   void applyWrite(CapturedWrite write) {
+    times.applyWrite(write);
     trackUnrecordedCells(write);
-    boolean isKeyFree = write.kind() == RecordKind.INSERT_START && write.priorValues() == null;
+    boolean isKeyFree =
+        write.kind() == OutboxRecordKind.INSERT_START && write.priorValues() == null;
     if (!isStarted) {
       isStarted = true;
       exists = !isKeyFree;
@@ -60,8 +75,8 @@ final class ExpectedRow {
     if (write.kind().isStart()) {
       applyStart(write);
       return;
-    } else if (write.kind() != RecordKind.UPDATE_END) {
-      exists = write.kind() == RecordKind.INSERT_END;
+    } else if (write.kind() != OutboxRecordKind.UPDATE_END) {
+      exists = write.kind() == OutboxRecordKind.INSERT_END;
       hasMissedDelete = false;
       knownValues.clear();
     } else if (!exists) {
@@ -74,13 +89,13 @@ final class ExpectedRow {
 
   private void trackUnrecordedCells(CapturedWrite write) {
     write.values().forEach(value -> unrecordedCells.remove(value.columnId()));
-    if (write.kind() == RecordKind.UPDATE_END) {
+    if (write.kind() == OutboxRecordKind.UPDATE_END) {
       openCells.forEach(
           (columnId, cell) ->
               unrecordedCells.computeIfAbsent(columnId, id -> new ArrayList<>()).add(cell));
     }
     openCells.clear();
-    if (write.kind() == RecordKind.UPDATE_START && write.priorValues() != null) {
+    if (write.kind() == OutboxRecordKind.UPDATE_START && write.priorValues() != null) {
       for (ColumnValue prior : write.priorValues()) {
         openCells.put(
             prior.columnId(), new UnrecordedCell(write.sequence(), Fingerprint.of(prior)));
@@ -102,6 +117,11 @@ final class ExpectedRow {
       for (ColumnValue prior : start.priorValues()) {
         if (isAttempted(prior) && !knownValues.containsKey(prior.columnId())) {
           missedColumnIds.add(prior.columnId());
+        } else if (ValueDigests.canBeDigest(prior.value())
+            || abbreviatedValues.containsKey(prior.columnId())) {
+          abbreviatedValues
+              .computeIfAbsent(prior.columnId(), id -> new HashSet<>())
+              .add(Fingerprint.of(prior));
         } else if (!missedColumnIds.contains(prior.columnId())) {
           knownValues.putIfAbsent(prior.columnId(), Fingerprint.of(prior));
         }
@@ -112,6 +132,17 @@ final class ExpectedRow {
           .computeIfAbsent(value.columnId(), id -> new HashSet<>())
           .add(Fingerprint.of(value));
     }
+  }
+
+  WriteTimes getTimes() {
+    return times;
+  }
+
+  /**
+   * Returns whether the column's last recorded edit, or else its first record, has {@code stored}.
+   */
+  boolean isKnownValue(ColumnValue stored) {
+    return Fingerprint.of(stored).equals(knownValues.get(stored.columnId()));
   }
 
   boolean isExpectedToExist() {
@@ -130,7 +161,11 @@ final class ExpectedRow {
             stored ->
                 knownValues.containsKey(stored.columnId())
                     ? !Fingerprint.of(stored).equals(knownValues.get(stored.columnId()))
-                    : isAttempted(stored) || missedColumnIds.contains(stored.columnId()))
+                    : isAttempted(stored)
+                        || missedColumnIds.contains(stored.columnId())
+                        || !Fingerprint.listPriorForms(stored)
+                            .containsAll(
+                                abbreviatedValues.getOrDefault(stored.columnId(), Set.of())))
         .toList();
   }
 

@@ -1,19 +1,22 @@
 package io.syncline.storage.outbox;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
+import io.syncline.core.clock.FleetStep;
+import io.syncline.core.clock.MachineState;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
-import io.syncline.storage.sqlite.StorageException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -35,21 +38,13 @@ public final class Outbox {
 
   /**
    * A query for the edit count. It returns 1 instead of 0 if a write that can have taken place has
-   * no end record. An insert under an existing key is taken as ignored.
+   * no end record. A write that conflicts with another row is taken as ignored, except under
+   * REPLACE.
    */
   public static final String ESTIMATE_EDIT_COUNT_SQL =
       Text.format(
-          """
-          SELECT coalesce(nullif((%1$s), 0), (SELECT total(%2$s IN (%3$d, %4$d, %5$d, %6$d)) > total(%2$s = %7$d)
-          FROM %8$s WHERE sequence > (SELECT reconciled_sequence FROM _syncline_outbox_state)))""",
-          OutboxSql.COUNT_EDITS,
-          RecordKind.KIND_SQL,
-          RecordKind.CELL.code,
-          RecordKind.PRIOR_CELL.code,
-          RecordKind.INSERT_START.code,
-          RecordKind.DELETE_START.code,
-          RecordKind.PRIOR_ROW.code,
-          OutboxSql.TABLE);
+          "SELECT coalesce(nullif((%s), 0), %s)",
+          OutboxSql.COUNT_EDITS, OutboxSql.HAS_UNFINISHED_WRITE);
 
   /** Bounds the time of {@link #countPendingEdits}, which applications poll. */
   private static final int MAX_EXAMINED_RECORD_COUNT = 5_000;
@@ -61,6 +56,7 @@ public final class Outbox {
   private final ClockSamples clockSamples;
   private final RestampedRanges restampedRanges;
   private final RestampLog restampLog;
+  private final OutboxBackup backup;
 
   /** The corrections of the latest read or revalidation, which a seal then makes final. */
   private List<ClockCorrection> corrections = List.of();
@@ -71,6 +67,7 @@ public final class Outbox {
     this.clock = clock;
     commitPoints = new CommitPoints(database);
     clockSamples = new ClockSamples(database, clock);
+    backup = new OutboxBackup(database);
     restampedRanges = new RestampedRanges(database);
     restampLog = new RestampLog(database, restampedRanges);
   }
@@ -83,7 +80,7 @@ public final class Outbox {
         CREATE TABLE %s(sequence INTEGER PRIMARY KEY, operation, %s);
         CREATE TABLE _syncline_outbox_state(reconciled_sequence INTEGER NOT NULL);
         INSERT INTO _syncline_outbox_state VALUES(0)""",
-            OutboxSql.TABLE, OutboxSql.listSlots(RecordKind.SLOT_COUNT)));
+            OutboxSql.TABLE, OutboxSql.listSlots(OutboxRecordKind.SLOT_COUNT)));
     CommitPoints.createTable(database);
     ClockSamples.createTables(database);
     RestampLog.createTable(database);
@@ -121,7 +118,7 @@ public final class Outbox {
     return database.queryLong(
         Text.format(
             "SELECT %s FROM %s WHERE sequence > ?",
-            IntStream.range(0, RecordKind.SLOT_COUNT)
+            IntStream.range(0, OutboxRecordKind.SLOT_COUNT)
                 .mapToObj(index -> "total(octet_length(v" + index + "))")
                 .collect(Collectors.joining("+")),
             OutboxSql.TABLE),
@@ -191,6 +188,18 @@ public final class Outbox {
     }
     removeRecords(getLastSequence(), 0); // Writes that changed nothing; no seal would remove them.
     return appendedCount;
+  }
+
+  /**
+   * Like {@link #reconcileRows}, for an outbox that lacks some writes. It appends only the edits
+   * that a remaining record dates, and marks nothing as reconciled.
+   */
+  public void reconcileRemainingWrites(Catalog catalog) {
+    long sequence = database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
+    EditAppender appender = new EditAppender(database, getLastEditMillis());
+    if (new Reconciler(database, catalog, sequence, appender).repairInexactStatements() > 0) {
+      commitPoints.removeAfter(sequence);
+    }
   }
 
   /**
@@ -339,6 +348,30 @@ public final class Outbox {
     }
   }
 
+  /**
+   * Stores an anchor for the edits that are about to be made, unless a recent one agrees with the
+   * clock. Never waits for the write lock. Call it outside a transaction.
+   */
+  public void anchorClock() {
+    clockSamples.recordSample(database::runOptionalTransaction);
+    if (clockSamples.isLastEventOlderThan(ClockSample.ANCHOR_INTERVAL_MILLIS / 2)) {
+      database.runOptionalTransaction(this::storeClockReading);
+    }
+  }
+
+  public OutboxBackup getBackup() {
+    return backup;
+  }
+
+  /** Completes the {@link OutboxBackup}. Never waits for the write lock and never fails. */
+  public void tryBackUpRecords() {
+    try {
+      backup.copyAllRecords();
+    } catch (SynclineException e) {
+      LoggerFactory.getLogger(Outbox.class).debug("cannot back up the outbox", e);
+    }
+  }
+
   private void storeClockReading() {
     clockSamples.recordEvent(ClockEvent.Kind.READING, 0);
   }
@@ -361,7 +394,8 @@ public final class Outbox {
   }
 
   /**
-   * Like {@link #recordClockRefusal}, for any {@code kind} of refusal.
+   * Like {@link #recordClockRefusal}, for any {@code kind} of refusal. If this site's own uptime
+   * contradicts a disputed one, it counts only once another site has confirmed the depot's clock.
    *
    * @param depotSample if not null, {@link #disputeRefusals} and {@link
    *     #resolveProvisionalRefusals} can change {@code kind}
@@ -371,8 +405,19 @@ public final class Outbox {
     database.runInTransaction(
         () -> {
           clockSamples.setRefusal(offsetMillis);
-          clockSamples.recordEvent(kind, offsetMillis, depotSample);
+          clockSamples.recordEvent(weighRefusal(kind, offsetMillis), offsetMillis, depotSample);
         });
+  }
+
+  /** A refusal that only a wrongly measured sleep explains counts until it is disputed. */
+  private ClockEvent.Kind weighRefusal(ClockEvent.Kind kind, long offsetMillis) {
+    if (!isClockConfirmedByUptime()) {
+      return kind;
+    } else if (kind == ClockEvent.Kind.CONFIRMED_REFUSAL
+        && MachineState.canGainInSleep(offsetMillis, measureSleepSinceCheck())) {
+      return ClockEvent.Kind.UNDISPUTED_REFUSAL;
+    }
+    return kind == ClockEvent.Kind.REFUSAL ? ClockEvent.Kind.UNCONFIRMED_REFUSAL : kind;
   }
 
   /**
@@ -410,6 +455,38 @@ public final class Outbox {
         });
   }
 
+  /**
+   * Records a passed clock check by a depot whose time has made {@code step}. The same step of this
+   * site's clock is no error: other sites' edits of that period were sealed under the previous time
+   * too, and the unsealed ones must stay in order with them.
+   */
+  public void recordClockAccepted(long offsetMillis, FleetStep step) {
+    database.runInTransaction(
+        () -> {
+          if (step.stepMillis() > 0) {
+            clockSamples.excuseForwardStep(step.stepMillis(), step.endMillis());
+          }
+          recordClockAccepted(offsetMillis);
+          if (step.stepMillis() < 0 && getFirstEditMillis() <= step.endMillis()) {
+            restampedRanges.exemptEditsBefore(
+                step, clockSamples.computeCorrections(new EditTimes()));
+          }
+        });
+  }
+
+  /** Returns whether the uptime continues the last check, and shows no error. */
+  public boolean isClockConfirmedByUptime() {
+    ClockSample sample = ClockSample.read(clock);
+    return findLastClockCheck().filter(check -> check.predictsNoError(sample)).isPresent();
+  }
+
+  /** Returns the sleep since the last check. Meaningless if the machine has rebooted since. */
+  public long measureSleepSinceCheck() {
+    return findLastClockCheck()
+        .map(check -> clock.getSleepMillis() - check.machine().sleepMillis())
+        .orElse(0L);
+  }
+
   /** Returns the latest passed check, or refusal by a verified depot. */
   public Optional<ClockEvent> findLastClockCheck() {
     return clockSamples.findLastCheck();
@@ -437,12 +514,7 @@ public final class Outbox {
   }
 
   private EditCursor openCursor(ReadPosition position, long maxSequence, Catalog catalog) {
-    CommitPoints.Cursor points = commitPoints.openCursor(position.sequence);
-    return new EditCursor(
-        new WriteReader(database, catalog, position.sequence, maxSequence, points.createCopy()),
-        points,
-        position,
-        siteId);
+    return new EditCursor(database, catalog, position, maxSequence, siteId);
   }
 
   private long findFutureClock() {
@@ -485,11 +557,12 @@ public final class Outbox {
       database.execute(
           "INSERT INTO " + OutboxSql.TABLE + "(sequence, operation) VALUES(?, ?)",
           sequence,
-          RecordKind.CONTINUATION.code);
+          OutboxRecordKind.CONTINUATION.code);
     } else {
       database.execute("DELETE FROM " + OutboxSql.TABLE + " WHERE sequence <= ?", sequence);
     }
     commitPoints.collapseThrough(sequence, lastClock);
     clockSamples.removeThrough(sequence);
+    backup.removeThrough(sequence);
   }
 }

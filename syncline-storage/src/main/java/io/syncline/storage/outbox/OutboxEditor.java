@@ -1,17 +1,20 @@
 package io.syncline.storage.outbox;
 
+import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.KeyFormat;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.JulianDay;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.sqlite.Affinities;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -69,19 +72,30 @@ public final class OutboxEditor {
         new WriteReader(database, catalog, afterSequence, lastSequence, points)) {
       long previousSequence = afterSequence;
       long startSequence = afterSequence;
+      OpenDelete firstConflict = null;
       for (CapturedWrite write = reader.readWrite(); write != null; write = reader.readWrite()) {
         if (!openDeletes.isEmpty()
             && openDeletes.element().start.wallMillis() != write.wallMillis()) {
           openDeletes.clear(); // SQLite reads the clock once per statement.
         }
-        if (write.kind() == RecordKind.DELETE_START) {
+        if (firstConflict != null && firstConflict.start.wallMillis() != write.wallMillis()) {
+          firstConflict = null;
+        }
+        if (write.kind() == OutboxRecordKind.DELETE_START && isConflictStart(write)) {
+          firstConflict =
+              firstConflict != null ? firstConflict : new OpenDelete(previousSequence, write);
+        } else if (write.kind() == OutboxRecordKind.DELETE_START) {
           openDeletes.push(new OpenDelete(previousSequence, write));
-        } else if (write.kind() == RecordKind.DELETE_END
+        } else if (write.kind() == OutboxRecordKind.DELETE_END
             && !openDeletes.isEmpty()
             && openDeletes.element().start.hasSameRow(write)) {
           startSequence = openDeletes.pop().afterSequence;
         }
         if (write.isEdit()) {
+          if (firstConflict != null) {
+            startSequence = Math.min(startSequence, firstConflict.afterSequence);
+            firstConflict = null;
+          }
           int parentTableId =
               openDeletes.isEmpty() ? 0 : openDeletes.element().start.table().getId();
           consumer.accept(describeWrite(write, startSequence, parentTableId));
@@ -92,6 +106,18 @@ public final class OutboxEditor {
     }
   }
 
+  /** Such a start encloses the write that replaces its row, and has no end if the row stays. */
+  private boolean isConflictStart(CapturedWrite start) {
+    return database.queryLong(
+            "SELECT "
+                + OutboxSql.IS_CONFLICT_START
+                + " FROM "
+                + OutboxSql.TABLE
+                + " WHERE sequence = ?",
+            start.sequence())
+        != 0;
+  }
+
   /**
    * Turns the records between two sequences into placeholders. A placeholder at each end of the
    * outbox then makes every process discard what it has cached about it.
@@ -99,14 +125,26 @@ public final class OutboxEditor {
   public void removeWrites(long afterSequence, long lastSequence) {
     database.execute(
         "UPDATE " + OutboxSql.TABLE + " SET operation = ? WHERE sequence > ? AND sequence <= ?",
-        RecordKind.CONTINUATION.code,
+        OutboxRecordKind.CONTINUATION.code,
         afterSequence,
         lastSequence);
+    new OutboxBackup(database).refreshRecords(afterSequence, lastSequence);
     database.execute(
         Text.format(
             "INSERT INTO %s(sequence, operation) VALUES (coalesce(%s, 1) - 1, ?1), (%s + 1, ?1)",
             OutboxSql.TABLE, OutboxSql.FIRST_SEQUENCE, OutboxSql.LAST_SEQUENCE),
-        RecordKind.CONTINUATION.code);
+        OutboxRecordKind.CONTINUATION.code);
+  }
+
+  /** Appends an UPDATE of those values of {@code write} that have one of {@code columnIds}. */
+  public void appendUpdate(Write write, List<Integer> columnIds) {
+    List<Cell> cells =
+        columnIds.stream()
+            .sorted()
+            .map(id -> new Cell(id, Timestamp.ZERO, write.values().get(id)))
+            .toList();
+    new EditAppender(database, write.wallMillis())
+        .appendEdit(write.table(), RowState.ofUpdate(write.key(), cells));
   }
 
   /**
@@ -121,9 +159,10 @@ public final class OutboxEditor {
             UPDATE %1$s SET v0 = ? + ranked.millis / 86400000.0
             FROM (SELECT sequence, dense_rank() OVER (ORDER BY v0) AS millis FROM %1$s WHERE %2$s) AS ranked
             WHERE ranked.sequence = %1$s.sequence""",
-            OutboxSql.TABLE, RecordKind.IS_START_SQL),
+            OutboxSql.TABLE, OutboxRecordKind.IS_START_SQL),
         Value.ofReal(JulianDay.fromEpochMillis(0)));
     database.execute("DELETE FROM _syncline_clock_event");
+    new OutboxBackup(database).removeThrough(Long.MAX_VALUE);
   }
 
   /** Gives the recorded values of {@code table} the affinities of its published columns. */
@@ -133,18 +172,18 @@ public final class OutboxEditor {
         "SELECT sequence, operation FROM "
             + OutboxSql.TABLE
             + " WHERE "
-            + RecordKind.KIND_SQL
+            + OutboxRecordKind.KIND_SQL
             + " <> 0 ORDER BY sequence",
         row -> {
           long sequence = row.getLong(0);
-          RecordKind kind = RecordKind.fromOperation(row.getLong(1));
+          OutboxRecordKind kind = OutboxRecordKind.fromOperation(row.getLong(1));
           int slotIndex = kind.isStart() ? 1 : 0;
           int schemaVersion = points.findPrecedingPoint(sequence).schemaVersion();
           for (Column column :
-              listColumns(table, kind, RecordKind.getId(row.getLong(1)), schemaVersion)) {
+              listColumns(table, kind, OutboxRecordKind.getId(row.getLong(1)), schemaVersion)) {
             convertSlot(
-                sequence + slotIndex / RecordKind.SLOT_COUNT,
-                slotIndex % RecordKind.SLOT_COUNT,
+                sequence + slotIndex / OutboxRecordKind.SLOT_COUNT,
+                slotIndex % OutboxRecordKind.SLOT_COUNT,
                 column);
             slotIndex++;
           }
@@ -152,8 +191,8 @@ public final class OutboxEditor {
   }
 
   /** Returns the columns of {@code table} whose values a record has, in order. */
-  private List<Column> listColumns(Table table, RecordKind kind, int id, int schemaVersion) {
-    if (kind == RecordKind.CELL || kind == RecordKind.PRIOR_CELL) {
+  private List<Column> listColumns(Table table, OutboxRecordKind kind, int id, int schemaVersion) {
+    if (kind == OutboxRecordKind.CELL || kind == OutboxRecordKind.PRIOR_CELL) {
       return startedTableId == table.getId()
           ? Stream.ofNullable(table.findColumn(id)).toList()
           : List.of();
@@ -162,9 +201,9 @@ public final class OutboxEditor {
     List<Column> columns = new ArrayList<>();
     if (id == table.getId()) {
       columns.addAll(
-          kind == RecordKind.PRIOR_ROW ? List.of() : table.getKeyColumnsAt(schemaVersion));
+          kind == OutboxRecordKind.PRIOR_ROW ? List.of() : table.getKeyColumnsAt(schemaVersion));
       columns.addAll(
-          kind == RecordKind.PRIOR_ROW || kind == RecordKind.INSERT_END
+          kind == OutboxRecordKind.PRIOR_ROW || kind == OutboxRecordKind.INSERT_END
               ? table.getCellColumnsAt(schemaVersion)
               : List.of());
     }
@@ -186,6 +225,7 @@ public final class OutboxEditor {
           Text.format("UPDATE %s SET v%d = ? WHERE sequence = ?", OutboxSql.TABLE, slotIndex),
           converted,
           sequence);
+      new OutboxBackup(database).refreshRecords(sequence - 1, sequence);
     }
   }
 

@@ -4,7 +4,7 @@ import io.syncline.core.clock.ClockEvent.Kind;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.core.time.Uptime;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.util.List;
 
 /**
@@ -29,11 +29,7 @@ final class ProvisionalRefusals {
   /** Adds the columns of the depot's sample to the events, if they are missing. */
   static void extendTable(Database database) {
     for (String column : List.of("depot_wall_millis", "depot_origin_id", "depot_uptime_millis")) {
-      if (database.queryLong(
-              "SELECT 1 FROM pragma_table_info('_syncline_clock_event') WHERE name = ?", column)
-          == 0) {
-        database.executeScript("ALTER TABLE _syncline_clock_event ADD " + column + " INTEGER");
-      }
+      RestampingUpgrade.addMissingColumn(database, "_syncline_clock_event", column, "");
     }
   }
 
@@ -68,20 +64,12 @@ final class ProvisionalRefusals {
 
   /**
    * A refusal counts if its depot's clock has not stepped until {@code confirmedSample}, and is
-   * void if it has stepped by the refusal's offset. After an earlier {@code confirmedSample} it
-   * counts but stays provisional, because the depot can have been paused since.
+   * void if it has stepped by the refusal's offset. An earlier sample shows nothing, because the
+   * depot can have been paused since.
    */
   void resolveRefusals(ClockSample confirmedSample) {
     for (Refusal refusal : listRefusals()) {
       boolean isUnconfirmed = refusal.kind.isUnconfirmed();
-      if (isUnconfirmed
-          && confirmedSample.measureStep(refusal.depotSample).stream()
-              .anyMatch(stepMillis -> Math.abs(stepMillis) <= Clock.MAX_SKEW_MILLIS)) {
-        database.execute(
-            "UPDATE _syncline_clock_event SET kind = ? WHERE id = ?",
-            (refusal.kind.isUndisputed() ? Kind.CONFIRMED_REFUSAL : Kind.REFUSAL).name(),
-            refusal.eventId);
-      }
       refusal
           .depotSample
           .measureStep(confirmedSample)

@@ -14,7 +14,7 @@ public final class ReadPosition {
   final long firstSequence;
 
   final EditTimes editTimes;
-  final RepairStamper repairStamper = new RepairStamper();
+  RepairStamper repairStamper = new RepairStamper();
   List<ClockCorrection> corrections = List.of();
 
   /** The least received or sealed clock value that was in the future when reading began. */

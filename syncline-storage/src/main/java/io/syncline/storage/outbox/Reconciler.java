@@ -6,19 +6,22 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.capture.CapturedNames;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
-import io.syncline.storage.sqlite.StorageException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,9 @@ final class Reconciler {
   private final Map<Integer, Optional<String>> selectSqlByTableId = new HashMap<>();
   private boolean hasReplacedCell;
 
+  /** If not null, only the statements with these wall times get a repair. */
+  private @Nullable Set<Long> inexactStatementMillis;
+
   /** Without an {@code appender}, repairs are only counted. */
   Reconciler(
       Database database, Catalog catalog, long afterSequence, @Nullable EditAppender appender) {
@@ -50,6 +56,12 @@ final class Reconciler {
     this.catalog = catalog;
     this.afterSequence = afterSequence;
     this.appender = appender;
+  }
+
+  /** Like {@link #repairRows}, but ignores each difference that no inexact write explains. */
+  int repairInexactStatements() {
+    inexactStatementMillis = new HashSet<>();
+    return repairRows();
   }
 
   /** Returns the number of appended or completed edits. */
@@ -75,11 +87,11 @@ final class Reconciler {
   /** Checks that starts and ends alternate, reading one digit per record and no values. */
   private boolean areAllWritesExact() {
     long lastSequence = database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE);
-    RecordKind openKind = null;
+    OutboxRecordKind openKind = null;
     for (long sequence = afterSequence; sequence < lastSequence; sequence += SCAN_ROW_COUNT) {
       for (byte digit : readKindDigits(sequence)) {
-        RecordKind kind = RecordKind.fromOperation(digit - '0');
-        if (kind == RecordKind.PRIOR_CELL
+        OutboxRecordKind kind = OutboxRecordKind.fromOperation(digit - '0');
+        if (kind == OutboxRecordKind.PRIOR_CELL
             || (kind.isStart() && openKind != null)
             || (kind.isEnd() && kind.getStartKind() != openKind)) {
           return false;
@@ -96,7 +108,7 @@ final class Reconciler {
         .queryFirst(
             Text.format(
                 "SELECT group_concat(%s, '') FROM %s WHERE sequence BETWEEN ? AND ?",
-                RecordKind.KIND_SQL, OutboxSql.TABLE),
+                OutboxRecordKind.KIND_SQL, OutboxSql.TABLE),
             row -> row.getBytes(0),
             sequence + 1,
             sequence + SCAN_ROW_COUNT)
@@ -112,12 +124,16 @@ final class Reconciler {
       while (write != null) {
         CapturedWrite next = reader.readWrite();
         if (write.kind().isStart() ? !isExactStart(write, next) : !isPair(previous, write)) {
+          if (inexactStatementMillis != null) {
+            inexactStatementMillis.add(write.wallMillis());
+          }
           RowId id = new RowId(write.table().getId(), write.key());
           if (candidateRows.putIfAbsent(id, new ExpectedRow()) == null) {
             keyByteCount += id.key().getBytes().length;
           }
-          if (candidateRows.size() == MAX_CANDIDATE_ROW_COUNT
-              || keyByteCount >= MAX_CANDIDATE_KEY_BYTES) {
+          if ((candidateRows.size() >= MAX_CANDIDATE_ROW_COUNT
+                  || keyByteCount >= MAX_CANDIDATE_KEY_BYTES)
+              && (next == null || next.sequence() > write.sequence())) {
             return write.sequence();
           }
         }
@@ -128,15 +144,16 @@ final class Reconciler {
     }
   }
 
-  private static boolean isExactStart(CapturedWrite start, @Nullable CapturedWrite next) {
+  static boolean isExactStart(CapturedWrite start, @Nullable CapturedWrite next) {
     if (next == null) {
       return false;
     }
     boolean hasPriorValues = start.priorValues() != null && !start.priorValues().isEmpty();
-    return isPair(start, next) && !(start.kind() == RecordKind.UPDATE_START && hasPriorValues);
+    return isPair(start, next)
+        && !(start.kind() == OutboxRecordKind.UPDATE_START && hasPriorValues);
   }
 
-  static boolean isPair(@Nullable CapturedWrite start, CapturedWrite end) {
+  private static boolean isPair(@Nullable CapturedWrite start, CapturedWrite end) {
     return start != null
         && end.kind().isEnd()
         && end.kind().getStartKind() == start.kind()
@@ -175,9 +192,14 @@ final class Reconciler {
     }
     if (stored.isEmpty()) {
       return expected.isExpectedToExist()
-          && appendEdit(RecordKind.DELETE_END, table, key, List.of());
+          && appendEdit(
+              OutboxRecordKind.DELETE_END,
+              table,
+              key,
+              List.of(),
+              expected.getTimes().getDeleteTime().wallMillis());
     } else if (expected.isInsertMissing()) {
-      return appendEdit(RecordKind.INSERT_END, table, key, stored.get());
+      return appendInsert(table, key, expected, stored.get());
     }
     List<ColumnValue> unrecordedValues = expected.findUnrecordedValues(stored.get());
     if (unrecordedValues.isEmpty()) {
@@ -190,7 +212,7 @@ final class Reconciler {
                 column ->
                     unrecordedValues.stream().anyMatch(value -> value.columnId() == column.id()));
     return isKeyRespelled
-        ? appendEdit(RecordKind.INSERT_END, table, key, stored.get())
+        ? appendInsert(table, key, expected, stored.get())
         : recordValues(table, key, expected, unrecordedValues);
   }
 
@@ -207,8 +229,39 @@ final class Reconciler {
         remainingValues.add(value);
       }
     }
-    return remainingValues.isEmpty()
-        || appendEdit(RecordKind.UPDATE_END, table, key, remainingValues);
+    appendUpdates(table, key, expected, remainingValues);
+    return true;
+  }
+
+  /** The values that later statements wrote without a record also get an update at their time. */
+  private boolean appendInsert(
+      Table table, List<Value> key, ExpectedRow expected, List<ColumnValue> values) {
+    WriteTimes times = expected.getTimes();
+    WriteTimes.WriteTime insertTime = times.findInsertTime(table, values);
+    appendEdit(OutboxRecordKind.INSERT_END, table, key, values, insertTime.wallMillis());
+    appendUpdates(
+        table,
+        key,
+        expected,
+        values.stream()
+            .filter(value -> !expected.isKnownValue(value))
+            .filter(value -> times.findCellTime(value).isInStatementAfter(insertTime))
+            .toList());
+    return true;
+  }
+
+  /** Appends one update for each statement that wrote some of {@code values}. */
+  private void appendUpdates(
+      Table table, List<Value> key, ExpectedRow expected, List<ColumnValue> values) {
+    Map<Long, List<ColumnValue>> valuesByWallMillis = new TreeMap<>();
+    for (ColumnValue value : values) {
+      valuesByWallMillis
+          .computeIfAbsent(
+              expected.getTimes().findCellTime(value).wallMillis(), millis -> new ArrayList<>())
+          .add(value);
+    }
+    valuesByWallMillis.forEach(
+        (millis, cells) -> appendEdit(OutboxRecordKind.UPDATE_END, table, key, cells, millis));
   }
 
   private static List<ColumnValue> readCells(Table table, Statement row) {
@@ -221,9 +274,13 @@ final class Reconciler {
 
   /** Returns true, as the result of {@link #repairRow}. */
   private boolean appendEdit(
-      RecordKind kind, Table table, List<Value> key, List<ColumnValue> values) {
+      OutboxRecordKind kind,
+      Table table,
+      List<Value> key,
+      List<ColumnValue> values,
+      long statementMillis) {
     if (appender != null) {
-      appender.appendRepair(kind, table, key, values);
+      appender.appendRepair(kind, table, key, values, statementMillis);
     }
     return true;
   }

@@ -2,10 +2,10 @@ package io.syncline.storage.outbox;
 
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +21,11 @@ final class RecordCursor implements AutoCloseable {
   private static final String WIDE_ROW_SQL =
       Text.format(
           "SELECT %s FROM %s WHERE sequence = ?",
-          OutboxSql.listSlots(RecordKind.SLOT_COUNT), OutboxSql.TABLE);
+          OutboxSql.listSlots(OutboxRecordKind.SLOT_COUNT), OutboxSql.TABLE);
 
   private final Statement scan;
   private final Statement wideRow;
-  private @Nullable RecordKind kind;
+  private @Nullable OutboxRecordKind kind;
   private int id;
   private int slotIndex;
 
@@ -43,7 +43,7 @@ final class RecordCursor implements AutoCloseable {
   }
 
   /** Returns null after the last record. */
-  @Nullable RecordKind getKind() {
+  @Nullable OutboxRecordKind getKind() {
     return kind;
   }
 
@@ -58,7 +58,7 @@ final class RecordCursor implements AutoCloseable {
 
   /** Returns the record's next value, which can be in a continuation row. */
   Value readValue() {
-    if (slotIndex == RecordKind.SLOT_COUNT) {
+    if (slotIndex == OutboxRecordKind.SLOT_COUNT) {
       advanceRow();
     } else if (slotIndex == SCANNED_SLOT_COUNT) {
       wideRow.bindAll(sequence);
@@ -74,8 +74,8 @@ final class RecordCursor implements AutoCloseable {
     sequence++;
     if (scan.step()) {
       long operation = scan.getLong(SCANNED_SLOT_COUNT);
-      kind = RecordKind.fromOperation(operation);
-      id = RecordKind.getId(operation);
+      kind = OutboxRecordKind.fromOperation(operation);
+      id = OutboxRecordKind.getId(operation);
     } else {
       kind = null;
     }

@@ -1,9 +1,8 @@
 package io.syncline.storage.outbox;
 
 import io.syncline.core.clock.ClockCorrection;
-import io.syncline.core.clock.ClockSample;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -20,6 +19,11 @@ final class RestampLog {
   }
 
   static void createTable(Database database) {
+    createVersion3Table(database);
+    new RestampingUpgrade().upgradeDatabase(database);
+  }
+
+  static void createVersion3Table(Database database) {
     database.executeScript(
         """
         CREATE TABLE _syncline_restamping(
@@ -32,27 +36,30 @@ final class RestampLog {
     long editCount = 0;
     long maxErrorMillis = 0;
     long afterSequence = 0;
+    boolean isMeasured = true;
     for (ClockCorrection correction : corrections) {
       long lastSequence = Math.min(sealedSequence, correction.lastSequence());
       long errorMillis = correction.errorMillis();
       long rangeEditCount =
-          Math.abs(errorMillis) < ClockSample.MIN_STEP_MILLIS
+          errorMillis == 0
               ? 0
               : database.queryLong(OutboxSql.COUNT_EDITS_IN_RANGE, afterSequence, lastSequence);
       if (rangeEditCount > 0) {
         editCount += rangeEditCount;
+        isMeasured &= correction.isMeasured();
         maxErrorMillis =
             Math.abs(errorMillis) > Math.abs(maxErrorMillis) ? errorMillis : maxErrorMillis;
-        ranges.recordSeal(afterSequence, lastSequence, errorMillis);
+        ranges.recordSeal(afterSequence, lastSequence, errorMillis, corrections.size());
       }
       afterSequence = lastSequence;
     }
     if (editCount > 0) {
       database.execute(
-          "INSERT INTO _syncline_restamping VALUES(NULL, ?, ?, ?)",
+          "INSERT INTO _syncline_restamping VALUES(NULL, ?, ?, ?, ?)",
           sealMillis,
           editCount,
-          maxErrorMillis);
+          maxErrorMillis,
+          isMeasured ? 1 : 0);
       database.execute(
           "DELETE FROM _syncline_restamping WHERE id <= last_insert_rowid() - ?", MAX_ENTRY_COUNT);
     }
@@ -60,12 +67,13 @@ final class RestampLog {
 
   List<Restamping> listEntries() {
     return database.queryList(
-        "SELECT seal_millis, edit_count, error_millis FROM _syncline_restamping ORDER BY id DESC",
+        "SELECT seal_millis, edit_count, error_millis, is_measured FROM _syncline_restamping ORDER BY id DESC",
         row ->
             new Restamping(
                 row.getLong(0),
                 row.getLong(1),
-                row.isNull(2) ? OptionalLong.empty() : OptionalLong.of(row.getLong(2))));
+                row.isNull(2) ? OptionalLong.empty() : OptionalLong.of(row.getLong(2)),
+                row.getLong(3) != 0));
   }
 
   void clear() {

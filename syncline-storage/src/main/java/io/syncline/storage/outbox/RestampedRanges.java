@@ -2,11 +2,13 @@ package io.syncline.storage.outbox;
 
 import io.syncline.core.clock.ClockCorrection;
 import io.syncline.core.clock.CorrectionList;
+import io.syncline.core.clock.FleetStep;
+import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
 import java.util.List;
 
 /**
@@ -66,8 +68,33 @@ public final class RestampedRanges {
         RestampedRange.MAX_RETAINED_COUNT);
   }
 
-  /** Stores the correction of the records after {@code afterSequence}, still in the outbox. */
-  void recordSeal(long afterSequence, long lastSequence, long errorMillis) {
+  /** Gives no error to the edits before {@code step} whose {@code inferred} error is that step. */
+  void exemptEditsBefore(FleetStep step, List<ClockCorrection> inferred) {
+    long afterSequence = 0;
+    for (ClockCorrection correction : inferred) {
+      if (Math.abs(correction.errorMillis() + step.stepMillis()) <= Clock.MAX_SKEW_MILLIS) {
+        addRanges(
+            database.queryList(
+                Text.format(
+                    """
+                    SELECT sequence, ?2, wall_millis, ?3, 0 FROM (SELECT sequence, %s AS wall_millis FROM %s
+                      WHERE sequence > ?1 AND sequence <= ?2 AND %s ORDER BY sequence LIMIT 1)
+                    WHERE wall_millis <= ?3""",
+                    OutboxSql.WALL_MILLIS, OutboxSql.TABLE, OutboxRecordKind.IS_START_SQL),
+                RestampedRanges::readRange,
+                afterSequence,
+                correction.lastSequence(),
+                step.endMillis()));
+      }
+      afterSequence = correction.lastSequence();
+    }
+  }
+
+  /**
+   * Stores the correction of the records after {@code afterSequence}, still in the outbox. The
+   * parts of all {@code correctionCount} corrections of a seal must be retained together.
+   */
+  void recordSeal(long afterSequence, long lastSequence, long errorMillis, int correctionCount) {
     addRanges(
         database.queryList(
             Text.format(
@@ -76,12 +103,13 @@ public final class RestampedRanges {
                 FROM (SELECT min(sequence) AS first, max(sequence) AS last, max(%1$s) AS max_millis
                   FROM %2$s WHERE sequence > ?1 AND sequence <= ?2 AND %3$s
                   GROUP BY (sequence - ?1 - 1) * ?4 / (?2 - ?1)) ORDER BY first""",
-                OutboxSql.WALL_MILLIS, OutboxSql.TABLE, RecordKind.IS_START_SQL),
+                OutboxSql.WALL_MILLIS, OutboxSql.TABLE, OutboxRecordKind.IS_START_SQL),
             RestampedRanges::readRange,
             Math.max(afterSequence, database.queryLong("SELECT " + OutboxSql.FIRST_SEQUENCE) - 1),
             lastSequence,
             errorMillis,
-            MAX_PART_COUNT));
+            Math.max(
+                1, Math.min(MAX_PART_COUNT, RestampedRange.MAX_RETAINED_COUNT / correctionCount))));
   }
 
   /** Replaces {@code inferred} for the edits of the outbox that were sealed before. */
@@ -100,7 +128,7 @@ public final class RestampedRanges {
             ORDER BY first_sequence""",
             OutboxSql.WALL_MILLIS,
             OutboxSql.TABLE,
-            RecordKind.IS_START_SQL,
+            OutboxRecordKind.IS_START_SQL,
             OutboxSql.LAST_SEQUENCE),
         row -> {
           corrections.addRanges(inferred, row.getLong(0) - 1);

@@ -7,5 +7,7 @@ import java.util.OptionalLong;
  *
  * @param errorMillis the largest correction, negative for a slow clock; empty if an earlier release
  *     moved the edits by an unmeasured amount
+ * @param isMeasured false if any of the corrections was estimated
  */
-public record Restamping(long sealMillis, long editCount, OptionalLong errorMillis) {}
+public record Restamping(
+    long sealMillis, long editCount, OptionalLong errorMillis, boolean isMeasured) {}

@@ -3,7 +3,7 @@ package io.syncline.storage.outbox;
 import io.syncline.core.schema.ConvertedKeys;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
-import io.syncline.storage.capture.RecordKind;
+import io.syncline.storage.capture.OutboxRecordKind;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -19,7 +19,7 @@ final class TextKeys {
   /** Bounds the keys of starts that never end. The two starts of a key change may exceed it. */
   private static final long MAX_KEY_BYTES = 16 << 20;
 
-  record Start(RecordKind kind, int tableId, List<Value> key) {
+  record Start(OutboxRecordKind kind, int tableId, List<Value> key) {
     long countKeyBytes() {
       long byteCount = 0;
       for (Value value : key) {
@@ -34,7 +34,7 @@ final class TextKeys {
 
   private long keyByteCount;
 
-  void addStart(RecordKind kind, Table table, List<Value> key) {
+  void addStart(OutboxRecordKind kind, Table table, List<Value> key) {
     openStarts.addFirst(new Start(kind, table.getId(), key));
     keyByteCount += openStarts.getFirst().countKeyBytes();
     while (openStarts.size() > MAX_START_COUNT
@@ -44,7 +44,7 @@ final class TextKeys {
   }
 
   /** Returns the start of an end record, with the stored form of its {@code key}. */
-  Start takeStart(RecordKind endKind, Table table, List<Value> key) {
+  Start takeStart(OutboxRecordKind endKind, Table table, List<Value> key) {
     if (!ConvertedKeys.isConverted(table, key)) {
       if (!openStarts.isEmpty() && openStarts.getFirst().key.equals(key)) {
         keyByteCount -= openStarts.removeFirst().countKeyBytes();
@@ -55,8 +55,8 @@ final class TextKeys {
       Start start = starts.next();
       // The conversion can make an update look like a key change, which has two ends.
       boolean isUpdate =
-          start.kind == RecordKind.UPDATE_START
-              && endKind == RecordKind.DELETE_END
+          start.kind == OutboxRecordKind.UPDATE_START
+              && endKind == OutboxRecordKind.DELETE_END
               && !start.key.equals(key);
       if (start.tableId == table.getId()
           && (isUpdate || start.kind == endKind.getStartKind())

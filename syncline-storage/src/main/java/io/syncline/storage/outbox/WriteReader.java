@@ -1,5 +1,6 @@
 package io.syncline.storage.outbox;
 
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
@@ -7,14 +8,17 @@ import io.syncline.core.schema.ConvertedKeys;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.core.value.Value.RealValue;
-import io.syncline.storage.capture.RecordKind;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.JulianDay;
+import io.syncline.storage.capture.KeyLayout;
+import io.syncline.storage.capture.OutboxRecordKind;
+import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes outbox rows into the starts and ends of writes, in sequence order. */
@@ -23,6 +27,7 @@ final class WriteReader implements AutoCloseable {
   private static final long MAX_RETAINED_BYTES = 16 << 20;
 
   private static final int CELL_OVERHEAD_BYTES = 64;
+  private static final int MAX_RETAINED_KEY_BYTES = 64;
 
   private final Database database;
   private final RecordCursor records;
@@ -35,7 +40,8 @@ final class WriteReader implements AutoCloseable {
 
   private final TextKeys textKeys = new TextKeys();
   private @Nullable CapturedWrite previousStart;
-  private boolean isAtRepair;
+  private OptionalLong repairedMillis = OptionalLong.empty();
+  private @Nullable CapturedWrite alternativeStart;
   private long lastSequence;
   private long wallMillis;
   private int lastKeyTableId;
@@ -45,13 +51,14 @@ final class WriteReader implements AutoCloseable {
   /**
    * The start of an update. It never ends if SQLite skips its row.
    *
+   * @param keyIdentity see {@link #identifyKey}
    * @param cellSequence that of its first cell's outbox row
    * @param values null if they are not retained
    * @param totalByteCount the size of the values of this and all earlier open updates
    */
   private record OpenUpdate(
       int tableId,
-      RowKey key,
+      Object keyIdentity,
       long cellSequence,
       @Nullable List<ColumnValue> values,
       long totalByteCount) {}
@@ -80,15 +87,26 @@ final class WriteReader implements AutoCloseable {
 
   /** Returns the next start or end, or null after the last. */
   @Nullable CapturedWrite readWrite() {
-    isAtRepair = false;
-    for (RecordKind kind = records.getKind(); kind != null; kind = records.getKind()) {
+    repairedMillis = OptionalLong.empty();
+    CapturedWrite alternative = alternativeStart;
+    if (alternative != null) {
+      alternativeStart = null;
+      return alternative;
+    }
+    for (OutboxRecordKind kind = records.getKind(); kind != null; kind = records.getKind()) {
       if (kind.isEnd()) {
         previousStart = null;
         return readEnd(kind, catalog.getTable(records.getId()));
       } else if (!kind.isStart()) {
         // A placeholder, or a cell of a key change, whose insert has every column.
-        isAtRepair =
-            kind == RecordKind.CONTINUATION && records.getId() == EditAppender.REPAIR_MARKER_ID;
+        repairedMillis =
+            kind == OutboxRecordKind.CONTINUATION
+                    && records.getId() == EditAppender.REPAIR_MARKER_ID
+                ? OptionalLong.of(
+                    records.readValue() instanceof Value.IntegerValue millis
+                        ? millis.value()
+                        : RepairTimes.UNTIMED)
+                : OptionalLong.empty();
         records.advanceRow();
         continue;
       }
@@ -101,13 +119,16 @@ final class WriteReader implements AutoCloseable {
     return null;
   }
 
-  /** Returns whether the {@link Reconciler} appended the end that was read last. */
-  boolean isAtRepair() {
-    return isAtRepair;
+  /**
+   * If the {@link Reconciler} appended the last end, returns the wall time of its statement, or
+   * {@link RepairTimes#UNTIMED}.
+   */
+  OptionalLong getRepairedMillis() {
+    return repairedMillis;
   }
 
   /** Can return null for a NULL key, which SQLite then refused or replaced by its default. */
-  private @Nullable CapturedWrite readStart(RecordKind kind, Table table) {
+  private @Nullable CapturedWrite readStart(OutboxRecordKind kind, Table table) {
     long startMillis = toEpochMillis(records.readValue());
     if (startMillis != wallMillis) {
       openUpdates.clear(); // SQLite reads the clock once per statement.
@@ -115,28 +136,50 @@ final class WriteReader implements AutoCloseable {
     }
     List<Value> keyValues = readKey(table);
     finishRecord();
+    long startSequence = lastSequence;
     long cellSequence = records.getSequence();
     List<ColumnValue> values = List.of();
     List<ColumnValue> priorValues = null;
-    if (kind == RecordKind.UPDATE_START) {
+    if (kind == OutboxRecordKind.UPDATE_START) {
       values = new ArrayList<>(4);
       priorValues = new ArrayList<>(0);
       readUpdatedCells(values, priorValues);
-    } else if (isAt(RecordKind.PRIOR_ROW)) {
+    } else if (isAt(OutboxRecordKind.PRIOR_ROW)) {
       priorValues = readCells(table);
       finishRecord();
     }
     if (keyValues.contains(Value.NULL)) {
       return readUpdateToNullKey(table);
     }
+    if (kind == OutboxRecordKind.INSERT_START
+        && (priorValues != null || !isAt(OutboxRecordKind.INSERT_END))
+        && hasAssignedKey(startSequence, keyValues)) {
+      // The prior row is row -1, and without an end the key may have been an explicit -1.
+      if (!isAt(OutboxRecordKind.INSERT_END)) {
+        RowKey explicitKey = RowKey.of(table, List.of(Value.ofInteger(-1)));
+        alternativeStart =
+            new CapturedWrite(
+                kind, lastSequence, wallMillis, table, explicitKey, values, priorValues);
+      }
+      priorValues = null;
+    }
     textKeys.addStart(kind, table, keyValues);
     RowKey key = toRowKey(table, keyValues);
     CapturedWrite start =
         new CapturedWrite(kind, lastSequence, wallMillis, table, key, values, priorValues);
-    if (kind == RecordKind.UPDATE_START) {
+    if (kind == OutboxRecordKind.UPDATE_START) {
       openUpdate(start, cellSequence);
     }
     return start;
+  }
+
+  private boolean hasAssignedKey(long startSequence, List<Value> key) {
+    return key.size() == 1
+        && key.get(0) instanceof Value.IntegerValue number
+        && number.value() >= KeyLayout.MIN_ASSIGNED_KEY
+        && database.queryLong(
+                "SELECT v2 FROM " + OutboxSql.TABLE + " WHERE sequence = ?", startSequence)
+            != 0;
   }
 
   /**
@@ -145,7 +188,8 @@ final class WriteReader implements AutoCloseable {
    */
   private @Nullable CapturedWrite readUpdateToNullKey(Table table) {
     CapturedWrite deleteStart = previousStart;
-    if (deleteStart == null || !(isAt(RecordKind.CELL) || isAt(RecordKind.PRIOR_CELL))) {
+    if (deleteStart == null
+        || !(isAt(OutboxRecordKind.CELL) || isAt(OutboxRecordKind.PRIOR_CELL))) {
       return null;
     }
     long cellSequence = records.getSequence();
@@ -154,7 +198,7 @@ final class WriteReader implements AutoCloseable {
     readUpdatedCells(values, priorValues);
     CapturedWrite start =
         new CapturedWrite(
-            RecordKind.UPDATE_START,
+            OutboxRecordKind.UPDATE_START,
             lastSequence,
             wallMillis,
             table,
@@ -175,7 +219,7 @@ final class WriteReader implements AutoCloseable {
     openUpdates.add(
         new OpenUpdate(
             start.table().getId(),
-            start.key(),
+            identifyKey(start.key()),
             cellSequence,
             isRetained ? start.values() : null,
             byteCount));
@@ -194,19 +238,20 @@ final class WriteReader implements AutoCloseable {
   }
 
   private void readUpdatedCells(List<ColumnValue> values, List<ColumnValue> priorValues) {
-    while (isAt(RecordKind.CELL) || isAt(RecordKind.PRIOR_CELL)) {
+    while (isAt(OutboxRecordKind.CELL) || isAt(OutboxRecordKind.PRIOR_CELL)) {
       Value value = records.readValue();
       // SQL cannot tell 0.0 from -0.0 without optional functions, so the trigger records both.
       boolean isUnchanged =
           value instanceof RealValue real && real.value() == 0 && value.equals(records.readValue());
       if (!isUnchanged) {
-        (isAt(RecordKind.CELL) ? values : priorValues).add(new ColumnValue(records.getId(), value));
+        (isAt(OutboxRecordKind.CELL) ? values : priorValues)
+            .add(new ColumnValue(records.getId(), value));
       }
       finishRecord();
     }
   }
 
-  private CapturedWrite readEnd(RecordKind kind, Table table) {
+  private CapturedWrite readEnd(OutboxRecordKind kind, Table table) {
     List<Value> recordedKey = readKey(table);
     TextKeys.Start start = textKeys.takeStart(kind, table, recordedKey);
     List<Value> keyValues = start.key();
@@ -218,7 +263,7 @@ final class WriteReader implements AutoCloseable {
       readCells(table);
       finishRecord();
       return new CapturedWrite(
-          RecordKind.UPDATE_END,
+          OutboxRecordKind.UPDATE_END,
           lastSequence,
           wallMillis,
           table,
@@ -232,7 +277,7 @@ final class WriteReader implements AutoCloseable {
           case UPDATE_END -> closeUpdate(table, key);
           default -> List.of();
         };
-    if (kind == RecordKind.INSERT_END && !keyValues.equals(recordedKey)) {
+    if (kind == OutboxRecordKind.INSERT_END && !keyValues.equals(recordedKey)) {
       values.replaceAll(
           cell ->
               new ColumnValue(
@@ -245,9 +290,10 @@ final class WriteReader implements AutoCloseable {
 
   /** Returns the cells of the row's innermost open update. Updates nested in it never end. */
   private List<ColumnValue> closeUpdate(Table table, RowKey key) {
+    Object keyIdentity = identifyKey(key);
     for (int index = openUpdates.size() - 1; index >= 0; index--) {
       OpenUpdate start = openUpdates.get(index);
-      if (start.tableId() == table.getId() && start.key().equals(key)) {
+      if (start.tableId() == table.getId() && start.keyIdentity().equals(keyIdentity)) {
         while (openUpdates.size() > index) {
           openUpdates.remove(openUpdates.size() - 1);
         }
@@ -256,6 +302,11 @@ final class WriteReader implements AutoCloseable {
       }
     }
     return List.of();
+  }
+
+  /** Returns {@code key}, or its hash if it is long. */
+  private static Object identifyKey(RowKey key) {
+    return key.getBytes().length <= MAX_RETAINED_KEY_BYTES ? key : Hash.compute(key.getBytes());
   }
 
   /** An end repeats the key of its start, so the previous encoding is usually reusable. */
@@ -296,7 +347,7 @@ final class WriteReader implements AutoCloseable {
     return values;
   }
 
-  private boolean isAt(RecordKind kind) {
+  private boolean isAt(OutboxRecordKind kind) {
     return records.getKind() == kind;
   }
 

@@ -3,14 +3,16 @@ package io.syncline.storage.report;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.ValueCodec;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.row.SubscribedRows;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +37,11 @@ public record Digest(
   private static final int MAX_THREAD_COUNT = 8;
   private static final long MIN_PARALLEL_PAGE_COUNT = 10_000;
 
-  /** Reads one snapshot of the replica, with several threads if it is large. */
-  public static Digest compute(Database database, ReplicaSchema schema) {
+  /**
+   * Reads the rows of {@code subscription} from one snapshot of the replica, with several threads
+   * if it is large.
+   */
+  public static Digest compute(Database database, ReplicaSchema schema, Subscription subscription) {
     if (database.queryLong("PRAGMA page_count") < MIN_PARALLEL_PAGE_COUNT) {
       return database.callInSnapshot(
           () ->
@@ -44,12 +49,14 @@ public record Digest(
                   schema.getVersion(),
                   new AppliedBatches(database).getVector(),
                   schema.getCatalog().getLiveTables().stream()
-                      .map(table -> hashTable(database, table))
+                      .map(table -> hashTable(database, table, subscription))
                       .toList()));
     }
     BlockingQueue<Database> readers = new LinkedBlockingQueue<>();
     try {
-      return database.callInTransaction(() -> openReaders(database, schema, readers)).get();
+      return database
+          .callInTransaction(() -> openReaders(database, schema, subscription, readers))
+          .get();
     } finally {
       readers.forEach(Database::close);
     }
@@ -57,7 +64,10 @@ public record Digest(
 
   /** The write lock is held while the readers start, so that they all see the same state. */
   private static Supplier<Digest> openReaders(
-      Database database, ReplicaSchema schema, BlockingQueue<Database> readers) {
+      Database database,
+      ReplicaSchema schema,
+      Subscription subscription,
+      BlockingQueue<Database> readers) {
     for (int index = 0;
         index < Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
         index++) {
@@ -75,7 +85,7 @@ public record Digest(
                 .map(
                     table ->
                         CompletableFuture.supplyAsync(
-                            () -> hashWithIdleReader(readers, table), executor))
+                            () -> hashWithIdleReader(readers, table, subscription), executor))
                 .toList();
         CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)).join();
         return combineTables(
@@ -86,16 +96,17 @@ public record Digest(
     };
   }
 
-  private static TableDigest hashWithIdleReader(BlockingQueue<Database> readers, Table table) {
+  private static TableDigest hashWithIdleReader(
+      BlockingQueue<Database> readers, Table table, Subscription subscription) {
     Database reader = readers.remove();
     try {
-      return hashTable(reader, table);
+      return hashTable(reader, table, subscription);
     } finally {
       readers.add(reader);
     }
   }
 
-  private static TableDigest hashTable(Database database, Table table) {
+  private static TableDigest hashTable(Database database, Table table, Subscription subscription) {
     List<String> names =
         table.getColumns().stream()
             .filter(column -> !column.isDropped())
@@ -109,8 +120,10 @@ public record Digest(
     try (Statement rows =
         database.prepare(
             Text.format(
-                "SELECT %s FROM %s AS t",
-                String.join(", ", names), SqlText.quoteIdentifier(table.getName())))) {
+                "SELECT %s FROM %s AS t WHERE %s",
+                String.join(", ", names),
+                SqlText.quoteIdentifier(table.getName()),
+                new SubscribedRows(table, subscription).formatCondition()))) {
       for (; rows.step(); rowCount++) {
         for (int index = 0; index < names.size(); index++) {
           writer.clear();

@@ -2,11 +2,14 @@ package io.syncline.storage.report;
 
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
-import io.syncline.storage.batch.HeldBatches;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.collection.Collector;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.row.Horizon;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 
 /** The {@code syncline_*} views, which give any SQLite client the sync state. Times are UTC. */
 public final class StateViews {
@@ -32,9 +35,8 @@ public final class StateViews {
             WHERE name = 'last_sync_millis') AS last_sync_time,
           (SELECT value FROM _syncline_meta WHERE name = 'last_sync_depot') AS last_sync_depot,
           %4$s AS quarantined_edit_count,
-          coalesce((SELECT value FROM _syncline_meta WHERE name = 'dropped_value_count'), 0)
-            AS dropped_value_count,
-          (SELECT count(*) FROM _syncline_conflict WHERE kind != 'tracked') AS conflict_count,
+          %8$s AS dropped_value_count,
+          (SELECT count(*)%9$s) AS conflict_count,
           EXISTS(SELECT 1 FROM _syncline_held WHERE required_version > state.pin)
             OR EXISTS(SELECT 1 FROM _syncline_meta, _syncline_migration
               WHERE _syncline_meta.name = 'is_snapshot_unusable' AND value AND version > state.pin)
@@ -44,7 +46,8 @@ public final class StateViews {
           refusal.offset_millis AS clock_offset_millis,
           (SELECT nullif(value, '') FROM _syncline_meta WHERE name = 'sync_problem') AS sync_problem,
                   datetime((nullif(%5$s, 0) >> 16) / 1000, 'unixepoch') AS collected_before_time,
-                  %6$s AS collection_obstacle
+                  %6$s AS collection_obstacle,
+          %7$s AS uncorrected_edit_count
         FROM _syncline_schema_state AS state LEFT JOIN _syncline_clock_refusal AS refusal;
 
         DROP VIEW IF EXISTS syncline_quarantine;
@@ -53,13 +56,17 @@ public final class StateViews {
 
         DROP VIEW IF EXISTS syncline_restamping;
         CREATE VIEW syncline_restamping AS SELECT
-          datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
+          datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis,
+          CASE WHEN is_measured THEN 'measured' ELSE 'estimated' END AS method
         FROM _syncline_restamping""",
                 VERSION_SQL,
                 Outbox.ESTIMATE_EDIT_COUNT_SQL,
-                HeldBatches.formatGroupsQuery(VERSION_SQL),
-                HeldBatches.EDIT_COUNT_SQL,
-                Horizon.CLOCK_SQL,
-                Collector.OBSTACLE_SQL)));
+                QuarantinedBatchStore.formatGroupsQuery(VERSION_SQL),
+                QuarantinedBatchStore.EDIT_COUNT_SQL,
+                GarbageCollectionHorizon.CLOCK_SQL,
+                Collector.OBSTACLE_SQL,
+                LateEditQueue.WAITING_EDIT_COUNT_SQL,
+                DroppedValues.VALUE_COUNT_SQL,
+                Conflicts.LISTED_SQL)));
   }
 }

@@ -1,6 +1,6 @@
 package io.syncline.storage.report;
 
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 
 /**

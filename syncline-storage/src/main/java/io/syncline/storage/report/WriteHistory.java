@@ -13,13 +13,17 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.ColumnLineage;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.Edit;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class WriteHistory {
   private final Database database;
   private final Catalog catalog;
+  private final Map<Integer, Long> collectedClocksBySiteId = new HashMap<>();
 
   public WriteHistory(Database database, Catalog catalog) {
     this.database = database;
@@ -46,6 +51,10 @@ public final class WriteHistory {
     DELETED,
     /** The column or table was dropped, or a transform ignores the value. */
     DROPPED,
+    /**
+     * This replica has applied the write, but has collected the timestamps that tell its outcome.
+     */
+    APPLIED,
     /** This replica has not applied the write, or the row's INSERT. */
     PENDING
   }
@@ -98,7 +107,7 @@ public final class WriteHistory {
 
   private void forEachLostWrite(
       int siteId, Consumer<Consumer<Batch>> batches, Consumer<Write> consumer) {
-    int authorSiteId = siteId == Migration.RESIDUAL_SITE_ID ? Migration.AUTHOR_SITE_ID : siteId;
+    int authorSiteId = Migration.getReportedSiteId(siteId);
     Consumer<Write> collector =
         write -> {
           Timestamp winner = write.winnerTimestamp();
@@ -160,6 +169,19 @@ public final class WriteHistory {
     }
   }
 
+  /** Returns whether the write at {@code time} is applied and precedes the horizon. */
+  private boolean isCollected(Timestamp time) {
+    return time.clock()
+        <= collectedClocksBySiteId.computeIfAbsent(
+            time.siteId(),
+            siteId ->
+                Math.min(
+                    GarbageCollectionHorizon.readHorizon(database).clock() - 1,
+                    siteId == Migration.RESIDUAL_SITE_ID
+                        ? Long.MAX_VALUE
+                        : new AppliedBatches(database).getMaxClock(siteId)));
+  }
+
   /** Returns the latest cell of the column, its predecessors and its successors in transforms. */
   private static @Nullable Cell findWinningCell(Table table, RowState row, int columnId) {
     ColumnLineage lineage = table.getLineage();
@@ -173,7 +195,7 @@ public final class WriteHistory {
         .orElse(null);
   }
 
-  private static Write explainWrite(
+  private Write explainWrite(
       Table table,
       Edit edit,
       @Nullable Cell cell,
@@ -205,6 +227,9 @@ public final class WriteHistory {
         winnerTimestamp = shown.timestamp();
         winnerValue = shown.value();
       }
+    }
+    if (outcome == Outcome.PENDING && isCollected(edit.timestamp())) {
+      outcome = Outcome.APPLIED;
     }
     String columnName =
         cell == null ? null : column == null ? "#" + cell.columnId() : column.name();

@@ -4,7 +4,8 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ final class ClockValidation {
   private final Map<Long, Table> tablesByBlockId = new HashMap<>();
   private final Set<Long> corruptBlockIds = new HashSet<>();
   private final Map<Integer, Table> corruptTablesById = new TreeMap<>();
+  private final List<DamagedRange> damagedRanges = new ArrayList<>();
 
   /** Reads every block, in the caller's transaction or snapshot. */
   ClockValidation(Database database, Catalog catalog) {
@@ -35,6 +37,10 @@ final class ClockValidation {
 
   List<Table> getCorruptTables() {
     return List.copyOf(corruptTablesById.values());
+  }
+
+  List<DamagedRange> getDamagedRanges() {
+    return damagedRanges;
   }
 
   boolean isCorrupt(long blockId) {
@@ -65,6 +71,7 @@ final class ClockValidation {
       }
       if (otherOwner != null || !hasValidEntries(blockId, height, previousKey, lastKey)) {
         corruptBlockIds.add(blockId);
+        damagedRanges.add(new DamagedRange(table.getId(), previousKey, lastKey));
         corruptTablesById.put(table.getId(), table);
       }
     }

@@ -6,7 +6,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.time.Duration;
 import java.util.BitSet;
@@ -15,9 +15,11 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
- * Copies the row clocks of one table, except those that are collected. It omits a clock whole or
- * not at all, so the row then reads as adopted or as never inserted. Every edit that the {@link
- * Horizon} does not exclude has the same effect on that row as on the original.
+ * Copies the row clocks of one table, except those that are collected. It omits a whole clock, so
+ * the row then reads as adopted or as never inserted. A clock with {@link DroppedInputs} can also
+ * lose only its old writes, as if it had been collected before the recent ones arrived. Every edit
+ * that the {@link GarbageCollectionHorizon} does not exclude has the same effect on that row as on
+ * the original.
  */
 final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWriter> {
 
@@ -26,9 +28,10 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
       Timestamp.toClock(Duration.ofDays(400).toMillis());
 
   private final Table table;
-  private final Horizon horizon;
+  private final GarbageCollectionHorizon horizon;
   private final int siteId;
   private final boolean shortensRecords;
+  private final BitSet droppedInputIds;
 
   /** The rows that are shadowed, have a listed conflict, or await a revoked depot's INSERT. */
   private final Set<RowKey> protectedKeys;
@@ -37,16 +40,17 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
   private final BitSet transformedIds = new BitSet();
 
   static BiConsumer<ClockBlock.Reader, ClockRunWriter> createFilter(
-      Database database, Table table, Horizon horizon, boolean shortensRecords) {
+      Database database, Table table, GarbageCollectionHorizon horizon, boolean shortensRecords) {
     return horizon.clock() == 0
         ? ClockBlock.Reader::copyEntry
         : new CollectionFilter(database, table, horizon, shortensRecords);
   }
 
   private CollectionFilter(
-      Database database, Table table, Horizon horizon, boolean shortensRecords) {
+      Database database, Table table, GarbageCollectionHorizon horizon, boolean shortensRecords) {
     this.table = table;
     this.horizon = horizon;
+    droppedInputIds = DroppedInputs.findColumnIds(table);
     siteId = (int) new Metadata(database).getLong("site_id");
     this.shortensRecords = shortensRecords;
     protectedKeys =
@@ -70,12 +74,42 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
   public void accept(ClockBlock.Reader entry, ClockRunWriter writer) {
     RowState clock = entry.readClock(table, RowKey.MINIMUM);
     boolean isCollected = isCollected(clock);
-    if (!(isCollected || isShortened(entry, clock))
+    boolean losesOldWrites = !isCollected && hasCollectableInput(clock);
+    if (!(isCollected || losesOldWrites || isShortened(entry, clock))
         || (!protectedKeys.isEmpty() && protectedKeys.contains(entry.copyKey()))) {
       entry.copyEntry(writer);
+    } else if (losesOldWrites) {
+      writer.appendEntry(
+          entry.copyKey().getBytes(),
+          RowClockCodec.encodeRecord(table, removeOldWrites(clock), true));
     } else if (!isCollected) {
       writer.appendEntry(entry.copyKey().getBytes(), RowClockCodec.encodeShortRecord(table, clock));
     }
+  }
+
+  /** A transform needs all its inputs or none, so every one must precede the horizon. */
+  private boolean hasCollectableInput(RowState clock) {
+    if (droppedInputIds.isEmpty()
+        || clock.cells().stream().noneMatch(cell -> droppedInputIds.get(cell.columnId()))) {
+      return false;
+    }
+    return clock.cells().stream()
+        .allMatch(
+            cell ->
+                cell.timestamp().clock() < horizon.clock()
+                    ? cell.timestamp().siteId() != siteId && !transformedIds.get(cell.columnId())
+                    : !table.getLineage().isSource(cell.columnId()));
+  }
+
+  private RowState removeOldWrites(RowState clock) {
+    if (!clock.isVisible()) {
+      return clock.withCells(
+          clock.cells().stream()
+              .filter(cell -> !table.getLineage().isSource(cell.columnId()))
+              .toList());
+    }
+    RowState recent = horizon.selectRecentWrites(clock);
+    return recent.insertTime() == null ? recent.withInsertTime(Timestamp.ZERO) : recent;
   }
 
   /** The replaced times of other sites' merged writes serve only a site that loads a snapshot. */

@@ -1,6 +1,6 @@
 package io.syncline.storage.row;
 
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -4,8 +4,8 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.JulianDay;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.JulianDay;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -29,6 +29,9 @@ public final class RowClockStore {
   static final String SWEEP_TABLE_ID = "sweep_table_id";
 
   private static final String IS_DEVICE = "is_device";
+
+  /** It names a site, so that it has no effect on one that joins from this file's snapshot. */
+  private static final String UNCOLLECTED_SITE_ID = "uncollected_site_id";
 
   private final Database database;
 
@@ -73,12 +76,37 @@ public final class RowClockStore {
                 row -> row.getString(0))
             .orElseThrow()
         + " "
-        + Horizon.readHorizon(database).clock();
+        + GarbageCollectionHorizon.readHorizon(database).clock();
+  }
+
+  /**
+   * Returns a value that differs after a clock of the table {@code tableId} was written or
+   * compacted.
+   */
+  public String readChangeToken(int tableId) {
+    return database
+        .queryList(
+            "SELECT root_block_id || '/' || byte_count FROM _syncline_clock_run WHERE table_id = ?",
+            row -> row.getString(0),
+            tableId)
+        .toString();
   }
 
   /** On a device, collection also removes the replaced times that only snapshots need. */
   public void setDevice(boolean isDevice) {
     new Metadata(database).setValue(IS_DEVICE, isDevice);
+  }
+
+  /** Makes this site keep the row clocks before its horizon from now on. */
+  public void disableCollection() {
+    Metadata metadata = new Metadata(database);
+    metadata.setValue(UNCOLLECTED_SITE_ID, metadata.getLong("site_id"));
+  }
+
+  private boolean isCollectionDisabled() {
+    Metadata metadata = new Metadata(database);
+    long siteId = metadata.getLong(UNCOLLECTED_SITE_ID);
+    return siteId != 0 && siteId == metadata.getLong("site_id");
   }
 
   /** Returns the size of the table's clocks, including superseded ones. */
@@ -105,13 +133,48 @@ public final class RowClockStore {
                   .copyClocks(
                       writer,
                       CollectionFilter.createFilter(
-                          database, table, Horizon.readHorizon(database), false)));
+                          database, table, GarbageCollectionHorizon.readHorizon(database), false)));
     }
+  }
+
+  /**
+   * Replaces the clocks of the table of {@code rows} with those that {@code rows} have in {@code
+   * source}.
+   */
+  public void copyClocks(SubscribedRows rows, Database source) {
+    replaceRuns(
+        rows.table().getId(),
+        (runs, writer) ->
+            rows.forEachEntry(
+                source,
+                RowKey.MINIMUM,
+                (key, entry) -> {
+                  entry.copyEntry(writer);
+                  return true;
+                }));
+  }
+
+  /** Replaces the clocks of {@code table} with those that {@code filter} writes. */
+  void rewriteClocks(Table table, BiConsumer<ClockBlock.Reader, ClockRunWriter> filter) {
+    replaceRuns(
+        table.getId(),
+        (runs, writer) ->
+            new ClockScanner(runs.getRuns(), RowKey.MINIMUM, runs::readBlock)
+                .copyClocks(writer, filter));
+  }
+
+  public void deleteClocks(Table table) {
+    replaceRuns(table.getId(), (runs, writer) -> {});
   }
 
   /** Returns the tables that have a corrupt block. It reads all clocks, and needs a snapshot. */
   public List<Table> findCorruptTables(Catalog catalog) {
     return new ClockValidation(database, catalog).getCorruptTables();
+  }
+
+  /** Like {@link #findCorruptTables}, but returns the key range of each corrupt block. */
+  public List<DamagedRange> findDamagedRanges(Catalog catalog) {
+    return new ClockValidation(database, catalog).getDamagedRanges();
   }
 
   /** Rewrites the clocks of those tables. Rows in corrupt blocks get an older clock, or none. */
@@ -152,7 +215,10 @@ public final class RowClockStore {
    */
   public boolean runCompactionStep(Catalog catalog) {
     return runCompactionStep(
-        catalog, Horizon.readHorizon(database).clock() == 0 ? STEP_BYTES : COLLECTING_STEP_BYTES);
+        catalog,
+        GarbageCollectionHorizon.readHorizon(database).clock() == 0
+            ? STEP_BYTES
+            : COLLECTING_STEP_BYTES);
   }
 
   boolean runCompactionStep(Catalog catalog, long maxByteCount) {
@@ -170,7 +236,7 @@ public final class RowClockStore {
   /** One transaction's compaction. It takes the tables in ascending id order. */
   private final class CompactionStep {
     private final RowClocks clocks = new RowClocks(database);
-    private final Horizon horizon = readEffectiveHorizon();
+    private final GarbageCollectionHorizon horizon = readEffectiveHorizon();
     private long sweepTableId =
         horizon.clock() == 0 ? Long.MAX_VALUE : new Metadata(database).getLong(SWEEP_TABLE_ID);
 
@@ -207,15 +273,16 @@ public final class RowClockStore {
    * Nothing is collected while a held batch needs restored clocks, or while the wall clock is
    * before the horizon, because new local edits can then precede it.
    */
-  private Horizon readEffectiveHorizon() {
-    Horizon horizon = Horizon.readHorizon(database);
+  private GarbageCollectionHorizon readEffectiveHorizon() {
+    GarbageCollectionHorizon horizon = GarbageCollectionHorizon.readHorizon(database);
     return horizon.clock() == 0
+            || isCollectionDisabled()
             || database.queryLong(
                     "SELECT EXISTS (SELECT 1 FROM _syncline_held WHERE history_state) OR ? > "
                         + JulianDay.toEpochMillisSql("julianday()"),
                     Timestamp.toEpochMillis(horizon.clock()))
                 != 0
-        ? Horizon.NONE
+        ? GarbageCollectionHorizon.NONE
         : horizon;
   }
 

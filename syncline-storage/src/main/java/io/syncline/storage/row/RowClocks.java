@@ -4,8 +4,8 @@ import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
-import io.syncline.storage.page.file.PlanTooLargeException;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.file.PlanTooLargeException;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.Arrays;
@@ -267,7 +267,7 @@ public final class RowClocks {
     private void appendRecord(RowKey key) {
       startEntry(key)
           .appendEntry(
-              key.getBytes(), key.getBytes().length, record.toByteArray(), 0, record.getSize());
+              key.getBytes(), key.getBytes().length, record.getBuffer(), 0, record.getSize());
     }
 
     private ClockRunWriter startEntry(RowKey key) {

@@ -1,7 +1,7 @@
 package io.syncline.storage.row;
 
 import io.syncline.core.row.RowKey;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.function.BiConsumer;
 

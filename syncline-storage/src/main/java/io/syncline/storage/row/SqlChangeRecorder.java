@@ -3,12 +3,12 @@ package io.syncline.storage.row;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
-import io.syncline.storage.page.RowChanges;
-import io.syncline.storage.page.RowEditor;
-import io.syncline.storage.page.file.PageWriteAbortedException;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
-import io.syncline.storage.wal.WriteLocks;
+import io.syncline.pages.RowChanges;
+import io.syncline.pages.RowEditor;
+import io.syncline.pages.file.PageWriteAbortedException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.pages.wal.WriteLockPoller;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -88,7 +88,7 @@ public final class SqlChangeRecorder implements AutoCloseable {
   public List<RowChanges> recordChanges(Runnable work) {
     List<RecordedRows> changes = new ArrayList<>();
     database.runAndRollBack(
-        () -> WriteLocks.beginWithPinnedSnapshot(database),
+        () -> WriteLockPoller.beginWithPinnedSnapshot(database),
         () -> {
           database.runAndRollBack(
               () -> {

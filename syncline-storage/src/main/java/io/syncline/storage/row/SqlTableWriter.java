@@ -4,7 +4,7 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

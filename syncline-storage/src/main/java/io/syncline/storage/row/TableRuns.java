@@ -4,7 +4,7 @@ import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import java.util.ArrayList;
 import java.util.HashMap;

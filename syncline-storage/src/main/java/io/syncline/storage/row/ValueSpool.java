@@ -4,7 +4,7 @@ import io.syncline.core.codec.ByteSource;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.value.Value;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.syncline.storage.salvage;
 
 import io.syncline.core.sql.SqlText;
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.SchemaTable;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.SchemaTable;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.schema.SchemaObject;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Set;

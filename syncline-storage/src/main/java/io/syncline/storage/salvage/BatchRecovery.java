@@ -2,7 +2,6 @@ package io.syncline.storage.salvage;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
-import io.syncline.core.batch.BatchBuilder;
 import io.syncline.core.batch.BatchValidator;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.row.Cell;
@@ -13,11 +12,13 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.storage.batch.BodySpool;
+import io.syncline.storage.batch.GroupBuilder;
+import io.syncline.storage.batch.GroupLinker;
 import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowValues;
 import io.syncline.storage.row.TableRows;
-import io.syncline.storage.schema.ReplicaSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -41,8 +42,8 @@ final class BatchRecovery {
     schema = copy.replica().getSchema();
   }
 
-  /** Returns a batch that is valid until {@code spool} is closed, unless there is no edit. */
-  Optional<Batch> buildBatch(ChainHead predecessor, BodySpool spool) {
+  /** Returns a group that is valid until {@code spool} is closed; empty if there is no edit. */
+  List<Batch> buildBatches(ChainHead predecessor, GroupLinker linker, BodySpool spool) {
     Catalog catalog = schema.getCatalog();
     if (!copy.hasAllRowClocks()
         || copy.isAnyDamaged(OutboxSql.TABLE)
@@ -50,7 +51,8 @@ final class BatchRecovery {
         || catalog.getLiveTables().stream().anyMatch(table -> copy.isAnyDamaged(table.getName()))) {
       throw new SynclineException("the tables can lack a part of a transaction");
     }
-    BatchBuilder builder = new BatchBuilder(catalog, catalog.getVersion(), spool::appendBytes);
+    GroupBuilder builder =
+        new GroupBuilder(catalog, catalog.getVersion(), spool, (batchBuilder, partitionId) -> {});
     for (Table table : catalog.getLiveTables()) {
       try (TableRows rows = new TableRows(copy.getDatabase(), table)) {
         new RowClocks(copy.getDatabase())
@@ -58,20 +60,14 @@ final class BatchRecovery {
                 table, schema.getSiteId(), clock -> addEdits(table, rows, clock, builder));
       }
     }
-    if (builder.getEditCount() == 0) {
-      return Optional.empty();
-    }
-    Batch batch =
-        builder.buildBatch(
-            schema.getSiteId(),
-            predecessor,
-            schema.getSchemaHash(catalog.getVersion()),
-            () -> spool.openRange(0));
-    BatchValidator.validateBatch(batch, catalog);
-    return Optional.of(batch);
+    List<Batch> batches =
+        builder.buildBatches(
+            schema.getSiteId(), predecessor, schema.getSchemaHash(catalog.getVersion()), linker);
+    batches.forEach(batch -> BatchValidator.validateBatch(batch, catalog));
+    return batches;
   }
 
-  private void addEdits(Table table, TableRows rows, RowState clock, BatchBuilder builder) {
+  private void addEdits(Table table, TableRows rows, RowState clock, GroupBuilder builder) {
     Timestamp deleteTime = clock.deleteTime();
     if (deleteTime != null && isSelected(deleteTime)) {
       builder.addEdit(table.getId(), RowState.ofDelete(clock.key(), deleteTime));

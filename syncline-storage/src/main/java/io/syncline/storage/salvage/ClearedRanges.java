@@ -5,12 +5,12 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.JulianDay;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.JulianDay;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -109,9 +109,14 @@ final class ClearedRanges {
                   WHERE sequence <= ?1 + 1 AND %s ORDER BY sequence DESC LIMIT 1)
                 UNION ALL SELECT wall_millis, sequence, id FROM _syncline_clock_event WHERE sequence <= ?1
                 ORDER BY 2 DESC, 3 DESC LIMIT 1""",
-                OutboxSql.WALL_MILLIS, RecordKind.IS_START_SQL),
+                OutboxSql.WALL_MILLIS, OutboxRecordKind.IS_START_SQL),
             afterSequence);
     ranges.add(new Range(afterSequence, lastSequence, wallMillis));
+  }
+
+  /** Marks the last range as used up to {@code sequence}, after records were appended to it. */
+  void reserveThrough(long sequence) {
+    ranges.get(ranges.size() - 1).usedSequence = sequence;
   }
 
   /** Moves the writes after {@code afterSequence}. Needs a transaction. */
@@ -190,7 +195,7 @@ final class ClearedRanges {
   private void dateRange(Range range) {
     database.execute(
         "UPDATE _syncline_outbox SET v0 = ? WHERE sequence > ? AND sequence <= ? AND "
-            + RecordKind.IS_START_SQL,
+            + OutboxRecordKind.IS_START_SQL,
         Value.ofReal(JulianDay.fromEpochMillis(range.wallMillis)),
         range.afterSequence,
         range.lastSequence);

@@ -1,7 +1,7 @@
 package io.syncline.storage.salvage;
 
-import io.syncline.storage.page.file.MainFileCopy;
-import io.syncline.storage.page.file.UnreadablePages;
+import io.syncline.pages.file.MainFileCopy;
+import io.syncline.pages.file.UnreadablePages;
 import io.syncline.storage.sqlite.ExclusiveConnection;
 import java.io.IOException;
 import java.io.UncheckedIOException;

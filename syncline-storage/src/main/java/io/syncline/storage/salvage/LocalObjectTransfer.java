@@ -4,10 +4,10 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.schema.definition.TableInfo;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.schema.TableInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -33,14 +33,15 @@ final class LocalObjectTransfer {
 
   /** Call it once the replicated rows of the target are final. */
   void copyObjects() {
-    List<SchemaObject> objects =
-        SchemaObject.readApplicationObjects(copy.getDatabase()).stream()
-            .filter(this::isUnreplicated)
-            .toList();
+
     boolean hasSameSchema =
         copy.replica().getSchema().getVersion() == target.getSchema().getVersion();
     List<Table> incompleteTables =
         new LocalTriggerReplay(copy, database).replayChanges(hasSameSchema);
+    List<SchemaObject> objects =
+        SchemaObject.readApplicationObjects(copy.getDatabase()).stream()
+            .filter(this::isUnreplicated)
+            .toList();
     database.executeScript("PRAGMA ignore_check_constraints = ON");
     database.runInTransaction(
         () -> {
@@ -49,7 +50,7 @@ final class LocalObjectTransfer {
           for (Table table : target.getSchema().getCatalog().getLiveTables()) {
             runStep("the rowids of " + table.getName(), () -> copyRowids(table));
           }
-          objects.forEach(object -> runStep(object.getKey(), () -> copyObject(object)));
+          objects.forEach(object -> runStep(describeObject(object), () -> copyObject(object)));
           // The newest trigger fires first, and capture must precede the local ones.
           SchemaRows.declareObjects(
               database,
@@ -91,7 +92,16 @@ final class LocalObjectTransfer {
       if (canHaveChanged) {
         report.addLoss("the latest effects of local triggers and migrations on " + name);
       }
+    } else if (copy.isAnyDamaged(name)) {
+      StoredRecordTransfer.copyValues(copy.sourceFile(), database, name, report);
     }
+  }
+
+  /** Only the application can build an index that needs its collation or function. */
+  private static String describeObject(SchemaObject object) {
+    return object.type().equals("index")
+        ? Text.format("%s (%s)", object.getKey(), object.sql())
+        : object.getKey();
   }
 
   private void runStep(String description, Runnable step) {

@@ -5,12 +5,19 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
-import io.syncline.storage.row.Horizon;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.capture.UniqueEnforcement;
+import io.syncline.storage.localtrigger.LocalTriggerListener;
+import io.syncline.storage.localtrigger.LocalTriggerSchema;
+import io.syncline.storage.localtrigger.TriggerMonitor;
+import io.syncline.storage.localtrigger.TriggerRetry;
+import io.syncline.storage.row.CommitListener;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.RowOperation;
+import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableRows;
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.sqlite.Database;
-import java.util.ArrayList;
+import io.syncline.storage.schema.SchemaObject;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -41,45 +48,56 @@ final class LocalTriggerReplay {
                 database,
                 trigger ->
                     !trigger.isLocal() && catalog.findLiveTable(trigger.tableName()).isPresent()));
-    List<SchemaObject> objects = SchemaObject.readAll(database);
-    List<Table> incompleteTables = new ArrayList<>();
-    for (Table table : catalog.getLiveTables()) {
-      if (objects.stream()
-              .anyMatch(object -> object.isTrigger() && object.belongsTo(table.getName()))
-          && (!hasSameSchema
-              || !SalvageReport.tryStep(() -> database.runInTransaction(() -> replayTable(table)))
-              || copy.isAnyDamaged(table.getName()))) {
-        incompleteTables.add(table);
-      }
+    database.runInTransaction(() -> UniqueEnforcement.suspendIndexes(database));
+    List<SchemaObject> triggers =
+        SchemaObject.readAll(database).stream().filter(LocalTriggerSchema::isFiredBySync).toList();
+    if (triggers.isEmpty()) {
+      return List.of();
     }
-    return incompleteTables;
+    boolean isReplayed =
+        hasSameSchema
+            && SalvageReport.tryStep(
+                () ->
+                    TriggerRetry.runWithRetries(
+                        () -> database.runInTransaction(() -> replayTables(catalog, triggers))));
+    return catalog.getLiveTables().stream()
+        .filter(table -> triggers.stream().anyMatch(trigger -> trigger.belongsTo(table.getName())))
+        .filter(table -> !isReplayed || copy.isAnyDamaged(table.getName()))
+        .toList();
   }
 
-  private void replayTable(Table table) {
-    try (TableRows rows = new TableRows(database, table);
+  private void replayTables(Catalog catalog, List<SchemaObject> triggers) {
+    LocalTriggerSchema schema = new LocalTriggerSchema(database);
+    TriggerMonitor monitor = new TriggerMonitor(database);
+    LocalTriggerListener listener = new LocalTriggerListener(database, schema, monitor);
+    catalog.getLiveTables().stream()
+        .filter(table -> schema.isObserved(table.getName()))
+        .forEach(table -> compareRows(table, listener));
+    monitor.instrumentTriggers(triggers).forEach(trigger -> trigger.replaceDefinition(database));
+    monitor.runMonitored(listener::applyChanges);
+    triggers.forEach(trigger -> trigger.replaceDefinition(database));
+  }
+
+  private void compareRows(Table table, CommitListener listener) {
+    try (SqlTableWriter rows = new SqlTableWriter(database, table);
         TableRows newRows = new TableRows(successor, table)) {
       forEachKey(
           database,
           table,
           key -> {
             if (!newRows.containsRow(key)) {
-              rows.deleteRow(key);
+              listener.onRowDifference(table, RowOperation.ofDelete(key), rows);
             }
           });
       forEachKey(
           successor,
           table,
           key -> {
-            RowState row = rows.loadValues(key, null);
-            RowState newRow = newRows.loadValues(key, null);
-            if (row.isVisible()) {
-              rows.updateRow(
-                  key,
-                  newRow.cells().stream()
-                      .filter(cell -> !cell.equals(row.findCell(cell.columnId())))
-                      .toList());
-            } else if (!copy.isAnyDamaged(table.getName()) || isNewRow(table, key)) {
-              rows.insertRow(newRow);
+            if (!copy.isAnyDamaged(table.getName())
+                || rows.containsRow(key)
+                || isNewRow(table, key)) {
+              listener.onRowDifference(
+                  table, RowOperation.ofUpsert(key, newRows.loadValues(key, null).cells()), rows);
             }
           });
     }
@@ -93,7 +111,8 @@ final class LocalTriggerReplay {
     RowState newClock = new RowClocks(successor).findClock(table, key);
     return (clock == null || !clock.isVisible())
         && newClock != null
-        && Horizon.readHorizon(database).selectRecentWrites(newClock).insertTime() != null;
+        && GarbageCollectionHorizon.readHorizon(database).selectRecentWrites(newClock).insertTime()
+            != null;
   }
 
   private static void forEachKey(Database source, Table table, Consumer<RowKey> consumer) {

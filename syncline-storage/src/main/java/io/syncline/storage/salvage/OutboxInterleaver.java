@@ -2,9 +2,9 @@ package io.syncline.storage.salvage;
 
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
-import io.syncline.storage.sqlite.Database;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -173,12 +173,12 @@ final class OutboxInterleaver {
     database.forEachRow(
         Text.format(
             "SELECT sequence, iif(%s, %s, 0), operation, %s FROM %soutbox ORDER BY sequence",
-            RecordKind.IS_START_SQL,
+            OutboxRecordKind.IS_START_SQL,
             OutboxSql.WALL_MILLIS,
-            OutboxSql.listSlots(RecordKind.SLOT_COUNT),
+            OutboxSql.listSlots(OutboxRecordKind.SLOT_COUNT),
             tablePrefix),
         row -> {
-          RecordKind kind = RecordKind.fromOperation(row.getLong(2));
+          OutboxRecordKind kind = OutboxRecordKind.fromOperation(row.getLong(2));
           if (kind.isStart()
               && (items.isEmpty() || items.get(items.size() - 1).wallMillis != row.getLong(1))) {
             items.add(new Item(tablePrefix, row.getLong(0) - 1, row.getLong(1)));
@@ -187,7 +187,7 @@ final class OutboxInterleaver {
             Item item = items.get(items.size() - 1);
             item.lastSequence = row.getLong(0);
             for (int index = 0;
-                kind != RecordKind.CONTINUATION && index <= RecordKind.SLOT_COUNT;
+                kind != OutboxRecordKind.CONTINUATION && index <= OutboxRecordKind.SLOT_COUNT;
                 index++) {
               item.contentHash = 31 * item.contentHash + row.getValue(2 + index).hashCode();
             }

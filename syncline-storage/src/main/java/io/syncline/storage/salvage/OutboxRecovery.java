@@ -1,18 +1,20 @@
 package io.syncline.storage.salvage;
 
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.capture.Capture;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
 import io.syncline.storage.collection.Collector;
-import io.syncline.storage.merge.Merger;
+import io.syncline.storage.drift.SchemaRepair;
+import io.syncline.storage.drift.SealBlockerDetector;
+import io.syncline.storage.drift.WithheldEditFilter;
+import io.syncline.storage.merge.MergeStores;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.OutboxBackup;
 import io.syncline.storage.outbox.OutboxEditor;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.schema.SchemaRepair;
-import io.syncline.storage.schema.WithheldEdits;
-import io.syncline.storage.sqlite.Database;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class OutboxRecovery {
   private static final long NO_DAMAGE = Long.MAX_VALUE;
   private static final String START_RECORDS =
-      " FROM _syncline_outbox WHERE " + RecordKind.IS_START_SQL;
+      " FROM _syncline_outbox WHERE " + OutboxRecordKind.IS_START_SQL;
 
   private final ReadableCopy copy;
   private final Database database;
@@ -52,11 +54,17 @@ final class OutboxRecovery {
   void recoverEdits(@Nullable Database reference) {
     copy.markRenamedTablesDamaged();
     long intactSequence = database.callInTransaction(this::clearDamagedWrites);
+    boolean areTablesComplete =
+        schema.getCatalog().getLiveTables().stream()
+            .noneMatch(table -> copy.isAnyDamaged(table.getName()));
+    if (intactSequence != NO_DAMAGE
+        && areTablesComplete
+        && reference != null
+        && canCompareWith(reference)) {
+      database.runInTransaction(this::reconcileReadableWrites);
+    }
     long lastSequence = outbox.getLastSequence();
     if (intactSequence != NO_DAMAGE) {
-      boolean areTablesComplete =
-          schema.getCatalog().getLiveTables().stream()
-              .noneMatch(table -> copy.isAnyDamaged(table.getName()));
       if (!areTablesComplete || !tryRepair(reference, /* comparesAllTables= */ true)) {
         database.runInTransaction(() -> truncateAtCommitPoint(intactSequence));
       } else {
@@ -74,10 +82,19 @@ final class OutboxRecovery {
       database.runInTransaction(() -> outbox.reconcileRows(schema.getCatalog()));
     }
     database.runInTransaction(() -> clearDeletesOfUnreadableRows(lastSequence));
-    if (schema.findSealObstacle().isPresent()) {
+    if (new SealBlockerDetector(schema).findObstacle().isPresent()) {
       database
-          .callInTransaction(() -> WithheldEdits.releaseEdits(schema))
+          .callInTransaction(() -> WithheldEditFilter.releaseEdits(schema))
           .forEach(cascade -> report.addLoss("the unsent edits by which " + cascade));
+    }
+  }
+
+  /** The comparison with a reference would find these writes too, but not their times. */
+  private void reconcileReadableWrites() {
+    long lastSequence = outbox.getLastSequence();
+    outbox.reconcileRemainingWrites(schema.getCatalog());
+    if (outbox.getLastSequence() != lastSequence) {
+      clearedRanges.reserveThrough(outbox.getLastSequence());
     }
   }
 
@@ -86,7 +103,9 @@ final class OutboxRecovery {
    * one, or {@link #NO_DAMAGE}.
    */
   private long clearDamagedWrites() {
-    if (copy.isAnyDamaged("_syncline_commit_point") && !tryRecreateCommitPoint()) {
+    boolean lacksCommitPoints =
+        copy.isAnyDamaged("_syncline_commit_point") && !tryRecreateCommitPoint();
+    if (lacksCommitPoints && !tryRestoreCommitPoints()) {
       // A record cannot be decoded without the schema version of its commit point.
       boolean hasRecords = !outbox.isEmpty() || copy.isAnyDamaged(OutboxSql.TABLE);
       long afterSequence =
@@ -95,12 +114,14 @@ final class OutboxRecovery {
       clearedRanges.addRange(afterSequence, afterSequence, Long.MAX_VALUE);
       clearRecords(Long.MIN_VALUE, Long.MAX_VALUE);
       outbox.recordSchemaVersion(schema.getVersion());
-      outbox.recordReceivedClock(Merger.readMaxClock(database));
+      outbox.recordReceivedClock(MergeStores.readMaxClock(database));
       return hasRecords ? 0 : NO_DAMAGE;
     }
-    if (!copy.isAnyDamaged(OutboxSql.TABLE)) {
+    if (!lacksCommitPoints && !copy.isAnyDamaged(OutboxSql.TABLE)) {
       return NO_DAMAGE;
     }
+    long intactSequence = new OutboxRestorer(database).restoreRecords(schema.getCatalog());
+    outbox.getBackup().removeThrough(Long.MAX_VALUE);
     // These placeholders make a gap of unreadable records at either end.
     database.executeScript(
         """
@@ -117,7 +138,6 @@ final class OutboxRecovery {
             SELECT * FROM (SELECT lag(sequence) OVER (ORDER BY sequence) AS previous, sequence FROM _syncline_outbox)
             WHERE sequence > previous + 1""",
             row -> new long[] {row.getLong(0), row.getLong(1)});
-    long intactSequence = NO_DAMAGE;
     for (long[] gap : gaps) {
       intactSequence = Math.min(intactSequence, clearGap(gap[0], gap[1]));
     }
@@ -143,16 +163,37 @@ final class OutboxRecovery {
     database.execute("DELETE FROM _syncline_commit_point");
     database.execute(
         "INSERT INTO _syncline_commit_point VALUES (0, ?, ?)",
-        Merger.readMaxClock(database),
+        MergeStores.readMaxClock(database),
+        schema.getVersion());
+    return true;
+  }
+
+  /** Also removes the records that the backup lacks, since their schema version is unknown. */
+  private boolean tryRestoreCommitPoints() {
+    long copiedSequence = database.queryLong("SELECT max(sequence) FROM " + OutboxBackup.TABLE);
+    if (copiedSequence == 0 || copy.isAnyDamaged(OutboxBackup.TABLE)) {
+      return false;
+    }
+    new OutboxRestorer(database).restoreCommitPoints();
+    database.execute("DELETE FROM _syncline_outbox WHERE sequence > ?", copiedSequence);
+    database.execute(
+        "INSERT INTO _syncline_commit_point VALUES (?, ?, ?)",
+        copiedSequence,
+        MergeStores.readMaxClock(database),
         schema.getVersion());
     return true;
   }
 
   /** Takes the readable sequences around a gap. Returns the sequence before the cleared records. */
   private long clearGap(long previousSequence, long nextSequence) {
+    // A clock event lies between transactions too.
+    long eventSequence =
+        database.queryLong(
+            "SELECT max(sequence) FROM _syncline_clock_event WHERE sequence <= ?",
+            previousSequence);
     long afterSequence =
         Math.max(
-            findCommitPoint(previousSequence),
+            Math.max(findCommitPoint(previousSequence), eventSequence),
             database.queryLong(
                 "SELECT sequence - 1" + START_RECORDS + " AND sequence <= ? ORDER BY sequence DESC",
                 previousSequence));
@@ -194,10 +235,10 @@ final class OutboxRecovery {
         database.queryLong(
             Text.format(
                 "SELECT coalesce(min(sequence) - 1, ?2) FROM _syncline_outbox WHERE sequence > ?1 AND sequence <= ?2 AND %s = ?3",
-                RecordKind.KIND_SQL),
+                OutboxRecordKind.KIND_SQL),
             reconciledSequence,
             maxSequence,
-            RecordKind.PRIOR_CELL.code);
+            OutboxRecordKind.PRIOR_CELL.code);
     for (long sequence = upperBound;
         validSequence < upperBound;
         sequence = (validSequence + upperBound + 1) / 2) {
@@ -222,19 +263,20 @@ final class OutboxRecovery {
         "SELECT max(sequence) FROM _syncline_commit_point WHERE sequence <= ?", maxSequence);
   }
 
-  /**
-   * Returns false without a repair if {@code reference} lacks a batch of the copy, whose writes
-   * would count as missed ones.
-   */
-  private boolean tryRepair(@Nullable Database reference, boolean comparesAllTables) {
-    if (reference == null || !copy.hasAllRowClocks()) {
+  /** Returns false if {@code reference} lacks a batch, whose writes would count as missed ones. */
+  private boolean canCompareWith(Database reference) {
+    if (!copy.hasAllRowClocks()) {
       return false;
     }
     Map<Integer, Long> referenceClocks = new AppliedBatches(reference).getMaxClocks();
     return new AppliedBatches(database)
-            .getMaxClocks().entrySet().stream()
-                .allMatch(
-                    site -> site.getValue() <= referenceClocks.getOrDefault(site.getKey(), 0L))
+        .getMaxClocks().entrySet().stream()
+            .allMatch(site -> site.getValue() <= referenceClocks.getOrDefault(site.getKey(), 0L));
+  }
+
+  private boolean tryRepair(@Nullable Database reference, boolean comparesAllTables) {
+    return reference != null
+        && canCompareWith(reference)
         && SalvageReport.tryStep(
             () -> {
               Collector.checkComparable(database, reference.getFile());

@@ -1,12 +1,12 @@
 package io.syncline.storage.salvage;
 
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
+import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
-import io.syncline.storage.capture.RecordKind;
-import io.syncline.storage.merge.Merger;
+import io.syncline.storage.merge.MergeStores;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,8 +16,9 @@ import java.util.Optional;
  */
 final class OutboxTransfer {
   static final String EVENT_COLUMNS =
-      "kind, wall_millis, origin_id, uptime_millis, offset_millis, depot_wall_millis, depot_origin_id, depot_uptime_millis";
-  static final String RECORD_COLUMNS = "operation, " + OutboxSql.listSlots(RecordKind.SLOT_COUNT);
+      "kind, wall_millis, origin_id, uptime_millis, offset_millis, depot_wall_millis, depot_origin_id, depot_uptime_millis, sleep_millis, slew_millis, is_physical";
+  static final String RECORD_COLUMNS =
+      "operation, " + OutboxSql.listSlots(OutboxRecordKind.SLOT_COUNT);
 
   private OutboxTransfer() {}
 
@@ -39,6 +40,7 @@ final class OutboxTransfer {
       return false;
     }
     outbox.reconcileRows(target.getSchema().getCatalog());
+    outbox.getBackup().removeThrough(Long.MAX_VALUE); // The sequences change.
     if (outbox.isEmpty()) {
       replaceRecords(database, commonSequence.get());
     } else {
@@ -46,12 +48,20 @@ final class OutboxTransfer {
     }
     outbox.markReconciled();
     outbox.recordSchemaVersion(target.getSchema().getVersion());
-    outbox.recordReceivedClock(Merger.readMaxClock(database));
+    outbox.recordReceivedClock(MergeStores.readMaxClock(database));
     return true;
   }
 
-  /** Replaces the clock events by those of {@code source}. Needs both outboxes empty. */
-  static void replaceClockEvents(Database database) {
+  /**
+   * Adds the clock events of {@code source}, whose outbox is empty. Those of {@code target} stay
+   * only if they date its edits. Needs a transaction.
+   */
+  static void copyClockEvents(Replica target) {
+    Database database = target.getDatabase();
+    if (!target.getOutbox().isEmpty()) {
+      new OutboxInterleaver(database).interleaveEvents();
+      return;
+    }
     database.execute("DELETE FROM main._syncline_clock_event");
     database.execute(
         "INSERT INTO main._syncline_clock_event SELECT NULL, ?, "
@@ -62,7 +72,9 @@ final class OutboxTransfer {
 
   private static boolean hasSourceWrites(Database database) {
     return database.queryLong(
-            "SELECT 1 FROM source._syncline_outbox WHERE " + RecordKind.IS_START_SQL + " LIMIT 1")
+            "SELECT 1 FROM source._syncline_outbox WHERE "
+                + OutboxRecordKind.IS_START_SQL
+                + " LIMIT 1")
         != 0;
   }
 
@@ -98,7 +110,7 @@ final class OutboxTransfer {
                 SELECT sequence - 1 FROM source._syncline_outbox AS record WHERE %1$s AND (%2$s) IS NOT (
                   SELECT %2$s FROM main._syncline_outbox WHERE sequence = record.sequence)
                 ORDER BY sequence""",
-            RecordKind.IS_START_SQL, RECORD_COLUMNS),
+            OutboxRecordKind.IS_START_SQL, RECORD_COLUMNS),
         row -> row.getLong(0));
   }
 }

@@ -1,9 +1,9 @@
 package io.syncline.storage.salvage;
 
 import io.syncline.core.sql.SqlText;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.schema.SchemaObject;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,6 +38,7 @@ public final class PlainDatabaseTransfer {
     }
     for (String name : incompleteTables) {
       if (!StoredRecordTransfer.tryCopyTable(previousFile, database, name, report)) {
+        StoredRecordTransfer.copyValues(previousFile, database, name, report);
         report.addLoss("the unreadable rows of " + name);
       }
     }

@@ -1,16 +1,17 @@
 package io.syncline.storage.salvage;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.schema.EnforcingIndexSql;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.BodyStore;
 import io.syncline.storage.integrity.TableCheck;
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.schema.SchemaObject;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,8 @@ record ReadableCopy(Path sourceFile, int sourceVersion, Replica replica, Set<Str
           "_syncline_schema_object",
           "_syncline_schema_state",
           "_syncline_outbox_state",
+          "_syncline_partition",
+          "_syncline_trigger_probe",
           "_syncline_commit_point");
 
   /**
@@ -119,6 +122,9 @@ record ReadableCopy(Path sourceFile, int sourceVersion, Replica replica, Set<Str
       }
       if (!SchemaRows.hasTree(object)) {
         declarations.add(object);
+      } else if (EnforcingIndexSql.isEnforcingIndex(object.name())) {
+        // Damaged rows can be duplicates. A missing enforcing index is no drift, and is rebuilt.
+        SalvageReport.tryStep(() -> copy.executeScript(object.sql()));
       } else if (!SalvageReport.tryStep(() -> ApplicationStubs.createObject(copy, object))) {
         damagedTables.add(object.isTable() ? object.name() : SCHEMA_TABLE);
       } else if (object.isTable()

@@ -3,10 +3,10 @@ package io.syncline.storage.salvage;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
-import io.syncline.storage.page.file.UnreadablePages;
-import io.syncline.storage.schema.definition.TableInfo;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.file.UnreadablePages;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.schema.TableInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +40,14 @@ final class ReadableRows {
    * constraint of {@code target}. Returns whether it read all rows.
    */
   static boolean copyRows(Database source, Database target, String tableName) {
+    return copyRows(source, tableName, target, tableName);
+  }
+
+  /**
+   * Copies to {@code targetName}, which has the stored columns of {@code tableName} in {@code
+   * target}.
+   */
+  static boolean copyRows(Database source, String tableName, Database target, String targetName) {
     TableInfo table = TableInfo.readTable(target, tableName);
     Optional<String> rowidName = findRowidName(target, tableName);
     List<String> names = new ArrayList<>();
@@ -49,7 +57,7 @@ final class ReadableRows {
     String insertSql =
         Text.format(
             "INSERT OR IGNORE INTO %s(%s) VALUES (?%s)",
-            SqlText.quoteIdentifier(tableName), columnList, ", ?".repeat(names.size() - 1));
+            SqlText.quoteIdentifier(targetName), columnList, ", ?".repeat(names.size() - 1));
     boolean isUtf16 = source.queryLong("SELECT length(CAST('a' AS BLOB))") == 2;
     AtomicBoolean hasSkippedRow = new AtomicBoolean();
     ReadableRows rows =
@@ -136,8 +144,7 @@ final class ReadableRows {
   /** Scans from each end up to the first damaged page. */
   private boolean scanByKey(List<TableInfo.IndexColumn> key) {
     String selectSql =
-        Text.format(
-            "SELECT %s FROM %s NOT INDEXED", columnList, SqlText.quoteIdentifier(tableName));
+        Text.format("SELECT %s FROM %s", columnList, TableInfo.formatTableScan(source, tableName));
     if (SalvageReport.tryStep(() -> source.forEachRow(selectSql, consumer))) {
       return true;
     }

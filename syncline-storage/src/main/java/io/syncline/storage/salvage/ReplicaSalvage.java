@@ -5,19 +5,22 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.RestoredEdits;
+import io.syncline.storage.conflict.UnexaminedPeriod;
 import io.syncline.storage.integrity.FileWarnings;
-import io.syncline.storage.merge.UnsentWork;
+import io.syncline.storage.migration.OldApplication;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.ResidualBlocks;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.schema.ResidualBlocks;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.rebuild.load.PendingEditApplier;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,7 @@ public final class ReplicaSalvage {
           Map.entry("_syncline_difference", "the list of differences"),
           Map.entry("_syncline_dropped", "the list of dropped values"),
           Map.entry("_syncline_missed", "the list of edits that missed a migration"),
+          Map.entry("_syncline_rekeyed", "the list of repaired keys"),
           Map.entry("_syncline_restamping", "the list of restamped edits"));
 
   private final Path previousDirectory;
@@ -80,15 +84,21 @@ public final class ReplicaSalvage {
       Replica target,
       Path scratchDirectory,
       Function<Hash, Optional<byte[]>> blockFinder) {
-    return copyIntoSnapshot(previousFile, target, scratchDirectory, blockFinder, outbox -> {});
+    return copyIntoSnapshot(
+        previousFile, target, scratchDirectory, blockFinder, replica -> {}, outbox -> {});
   }
 
-  /** Calls {@code clockCheckRecorder} to store a depot's clock check before it seals any edit. */
+  /**
+   * Calls {@code clockCheckRecorder} to store a depot's clock check before it seals any edit.
+   *
+   * @param logReplay merges the site's log, which can have transactions that the snapshot lacks
+   */
   public static List<String> copyIntoSnapshot(
       Path previousFile,
       Replica target,
       Path scratchDirectory,
       Function<Hash, Optional<byte[]>> blockFinder,
+      Consumer<Replica> logReplay,
       Consumer<Outbox> clockCheckRecorder) {
     return runSalvage(
         previousFile,
@@ -96,7 +106,7 @@ public final class ReplicaSalvage {
         scratchDirectory,
         blockFinder,
         "the unsent edits and the local objects",
-        salvage -> salvage.copyContents(clockCheckRecorder));
+        salvage -> salvage.copyContents(logReplay, clockCheckRecorder));
   }
 
   /**
@@ -106,14 +116,15 @@ public final class ReplicaSalvage {
       Path previousFile,
       Replica target,
       Path scratchDirectory,
-      Function<Hash, Optional<byte[]>> blockFinder) {
+      Function<Hash, Optional<byte[]>> blockFinder,
+      Consumer<Replica> logReplay) {
     return runSalvage(
         previousFile,
         target,
         scratchDirectory,
         blockFinder,
         UNSENT_EDITS,
-        ReplicaSalvage::copyEditsIntoBackup);
+        salvage -> salvage.copyEditsIntoBackup(logReplay));
   }
 
   private static List<String> runSalvage(
@@ -145,13 +156,15 @@ public final class ReplicaSalvage {
     return report.getLosses();
   }
 
-  private void copyContents(Consumer<Outbox> clockCheckRecorder) {
+  private void copyContents(Consumer<Replica> logReplay, Consumer<Outbox> clockCheckRecorder) {
     int version = Math.max(copySchema.getVersion(), targetSchema.getVersion());
     OptionalInt pin = copySchema.getPin();
     if (copy.isAnyDamaged("_syncline_schema_state")) {
       report.addLoss("the pin");
     } else if (pin.isPresent()) {
       targetSchema.setPin(Math.max(pin.getAsInt(), version));
+      new OldApplication(target.getDatabase())
+          .setVersion(copySchema.getApplicationVersion(), targetSchema.getCatalog());
       if (pin.getAsInt() < version) {
         report.addLoss(
             Text.format(
@@ -159,26 +172,36 @@ public final class ReplicaSalvage {
                 pin.getAsInt(), version));
       }
     }
-    migrateTarget();
+    tryMigrateTarget(/* awaitsClocks= */ false);
     report.tryStep(UNSENT_EDITS, new SealedBatchTransfer(copy, target, report)::copyBatches);
+    SalvageReport.tryStep(() -> logReplay.accept(target));
     boolean isOutboxValid =
         report.tryStep(
             UNSENT_EDITS,
             () -> new OutboxRecovery(copy, report).recoverEdits(target.getDatabase()));
     // A migration can also change local tables.
-    SalvageReport.tryStep(() -> migrateReplica(copySchema, targetSchema));
+    SalvageReport.tryStep(
+        () -> migrateReplica(copySchema, targetSchema, /* awaitsClocks= */ false));
     attachCopy();
     // Unlike a plain copy of their tables, this also counts the values.
     target.runWithoutFsync(
         () -> new DroppedValues(target.getDatabase()).copyFrom(copy.getDatabase()));
     SITE_TABLES.forEach(table -> copySiteTable(table.getKey(), table.getValue()));
-    if (isOutboxValid) {
+    if (copy.hasAllRowClocks() && !copy.isAnyDamaged("_syncline_conflict", "_syncline_chain")) {
+      SalvageReport.tryStep(
+          () ->
+              target.runWithoutFsync(
+                  () ->
+                      UnexaminedPeriod.copyPeriod(
+                          copy.getDatabase(), target.getDatabase(), target.getSiteId())));
+    }
+    if (isOutboxValid && !tryDeferOutbox()) {
       report.tryStep(UNSENT_EDITS, () -> copyOutbox(/* isTargetNewer= */ true, clockCheckRecorder));
     }
     report.tryStep("the local objects", new LocalObjectTransfer(copy, target, report)::copyObjects);
   }
 
-  private void copyEditsIntoBackup() {
+  private void copyEditsIntoBackup(Consumer<Replica> logReplay) {
     Database database = target.getDatabase();
     SalvageReport.tryStep(
         () ->
@@ -195,11 +218,9 @@ public final class ReplicaSalvage {
             .getSealedBatches()
             .listMissing(target.getAppliedVector(), 0, 1)
             .isEmpty()) {
-      if (target.getOutbox().isEmpty()
-          && hasCopyAllBatches()
-          && !copy.isAnyDamaged("_syncline_clock_event")) {
+      if (hasCopyAllBatches()) {
         attachCopy();
-        database.runInTransaction(() -> OutboxTransfer.replaceClockEvents(database));
+        copyClockEventsWithoutEdits();
       }
       return;
     }
@@ -209,12 +230,21 @@ public final class ReplicaSalvage {
         && copySchema.getVersion() > targetSchema.getLatestVersion()) {
       // A restore of headquarters is also the remedy for a forked chain of migrations.
       deferEdits("it has received schema version " + copySchema.getVersion());
+    } else if (!tryMigrateTarget(target.getSiteId() != Migration.AUTHOR_SITE_ID)) {
+      deferEdits("it syncs, which schema version " + copySchema.getVersion() + " needs");
     } else {
-      migrateTarget();
       boolean isCopyNewer = hasCopyAllBatches();
       new SealedBatchTransfer(copy, target, report).copyBatches();
+      if (isRowMissing()) {
+        SalvageReport.tryStep(() -> logReplay.accept(target));
+      }
       attachCopy();
-      copyOutbox(/* isTargetNewer= */ false, outbox -> {});
+      if (isCopyNewer) {
+        copyClockEventsWithoutEdits();
+      }
+      if (!tryDeferOutbox()) {
+        copyOutbox(/* isTargetNewer= */ false, outbox -> {});
+      }
       // The target has merged the site's batches without those of other sites that preceded them.
       report.tryStep(
           "the list of conflicts",
@@ -231,8 +261,31 @@ public final class ReplicaSalvage {
             .isEmpty();
   }
 
+  /** If the copy has edits, its clock events are copied with them instead. */
+  private void copyClockEventsWithoutEdits() {
+    if (copy.replica().getOutbox().isEmpty() && !copy.isAnyDamaged("_syncline_clock_event")) {
+      target.getDatabase().runInTransaction(() -> OutboxTransfer.copyClockEvents(target));
+    }
+  }
+
+  private boolean isRowMissing() {
+    boolean[] isMissing = {false};
+    SalvageReport.tryStep(
+        () -> isMissing[0] = new MissingRowDetector(copy.replica(), target).isRowMissing());
+    return isMissing[0];
+  }
+
+  /** Defers the unsealed edits if the target cannot show their transactions whole and in order. */
+  private boolean tryDeferOutbox() {
+    if (copy.replica().getOutbox().isEmpty() || !isRowMissing()) {
+      return false;
+    }
+    deferEdits("it syncs, because they follow an update of a row that it has yet to receive");
+    return true;
+  }
+
   private void deferEdits(String condition) {
-    new DeferredEdits(
+    new DeferredEditMarker(
             previousDirectory,
             copySchema.getVersion(),
             copySchema.getSchemaHash(copySchema.getVersion()))
@@ -241,17 +294,27 @@ public final class ReplicaSalvage {
         Text.format("%s (the site sends them from there once %s)", UNSENT_EDITS, condition));
   }
 
-  private void migrateTarget() {
+  /** Returns false if {@code awaitsClocks} and a migration's rows need collected row clocks. */
+  private boolean tryMigrateTarget(boolean awaitsClocks) {
     int commonVersion = Math.min(copySchema.getVersion(), targetSchema.getLatestVersion());
     if (copySchema.getSchemaHash(commonVersion) != targetSchema.getSchemaHash(commonVersion)) {
       throw new SynclineException(
           "the files have different definitions of schemaVersion=" + commonVersion);
     }
-    migrateReplica(targetSchema, copySchema);
+    migrateReplica(targetSchema, copySchema, awaitsClocks);
+    if (targetSchema.getVersion() >= copySchema.getVersion()) {
+      return true;
+    } else if (new QuarantinedBatchStore(target.getDatabase())
+            .listResidualBatchesAwaitingHistory(targetSchema.getVersion() + 1)
+            .isEmpty()
+        || !awaitsClocks) {
+      throw new SynclineException("cannot migrate to schemaVersion=" + copySchema.getVersion());
+    }
+    return false;
   }
 
   /** Migrates {@code schema} up to the version of {@code other}, and raises its pin as far. */
-  private void migrateReplica(ReplicaSchema schema, ReplicaSchema other) {
+  private void migrateReplica(ReplicaSchema schema, ReplicaSchema other, boolean awaitsClocks) {
     int version = other.getVersion();
     if (schema.getVersion() >= version) {
       return;
@@ -263,13 +326,10 @@ public final class ReplicaSalvage {
     }
     schema.setPin(version);
     try {
-      schema.applyPendingMigrations();
+      schema.applyPendingMigrations(awaitsClocks);
     } finally {
       pin.ifPresentOrElse(
           pinned -> schema.setPin(Math.max(pinned, schema.getVersion())), schema::clearPin);
-    }
-    if (schema.getVersion() < version) {
-      throw new SynclineException("cannot migrate to schemaVersion=" + version);
     }
   }
 
@@ -306,8 +366,7 @@ public final class ReplicaSalvage {
     } else if (hasEdits && copy.isAnyDamaged("_syncline_clock_event")) {
       report.addLoss("the record of clock changes");
     }
-    UnsentWork work = target.getSnapshotLoader().getUnsentWork();
-    UnsentWork previousWork = copy.replica().getSnapshotLoader().getUnsentWork();
+    PendingEditApplier work = target.getSnapshotLoader().getUnsentWork();
     for (Table table : targetSchema.getCatalog().getLiveTables()) {
       if (!copy.hasAllRowClocks()
           || copySchema.getVersion() != targetSchema.getVersion()
@@ -319,7 +378,8 @@ public final class ReplicaSalvage {
                     report.addLoss("the values of conflicts in table " + table.getName());
                   }
                 } else {
-                  work.examineAppendedEdits(previousWork, table, backupSequence);
+                  work.examineAppendedEdits(
+                      copy.replica().getSnapshotLoader().getUnsentWork(), table, backupSequence);
                 }
               })) {
         report.addLoss("the conflicts since the last sync");

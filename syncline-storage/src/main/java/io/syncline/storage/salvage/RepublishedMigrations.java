@@ -4,7 +4,7 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.migration.ReplicaSchema;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.syncline.storage.salvage;
 
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.StorageException;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.syncline.storage.salvage;
 
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.SchemaTable;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.SchemaTable;
+import io.syncline.storage.schema.SchemaObject;
 import java.util.List;
 import java.util.function.Predicate;
 

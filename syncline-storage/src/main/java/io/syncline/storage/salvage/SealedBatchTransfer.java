@@ -3,7 +3,8 @@ package io.syncline.storage.salvage;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
-import io.syncline.core.codec.ByteSource;
+import io.syncline.core.batch.PartitionGroup;
+import io.syncline.core.batch.PartitionGroup.Link;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
@@ -13,6 +14,7 @@ import io.syncline.storage.batch.SealedBatches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Carries a site's readable sealed batches over to a replica that lacks them. */
 final class SealedBatchTransfer {
@@ -32,6 +34,9 @@ final class SealedBatchTransfer {
 
   /** The target has the edits of the copy up to this clock. */
   private long copiedClock;
+
+  /** The last sequence of the latest group whose batches are all readable. */
+  private long intactSequence;
 
   private boolean hasLostBatch;
 
@@ -70,7 +75,8 @@ final class SealedBatchTransfer {
                 recoverEdits();
               }
               lastHash = row.getHash(3);
-              if (unmergedBatches.size() == PAGE_BATCH_COUNT) {
+              if (unmergedBatches.size() >= PAGE_BATCH_COUNT
+                  && unmergedBatches.get(unmergedBatches.size() - 1).header().isLastOfGroup()) {
                 mergeBatches();
               }
             });
@@ -81,11 +87,14 @@ final class SealedBatchTransfer {
   private void copyBatch(Receipt receipt) {
     Batch batch = sourceBatches.listBatches(receipt.sequence - 1, 1).get(0);
     BatchHeader header = batch.header();
-    if (!Batch.decode(batch.getEncoded()).hash().equals(batch.hash())) {
-      throw new MalformedDataException("batch sequence=" + header.sequence() + " is corrupt");
-    }
+    checkHash(batch);
     checkPredecessor(header.getPredecessorHead());
-    copiedClock = header.maxClock();
+    if (header.isLastOfGroup()) {
+      copiedClock = header.maxClock();
+    } else if (header.sequence() > intactSequence
+        && !SalvageReport.tryStep(() -> checkSiblings(header))) {
+      recoverEdits();
+    }
     if (applied.isApplied(batch)
         || target
                 .getDatabase()
@@ -100,6 +109,49 @@ final class SealedBatchTransfer {
     target.runWithoutFsync(() -> appendBatch(batch, receipt));
   }
 
+  private static void checkHash(Batch batch) {
+    if (!Batch.decode(batch.getEncoded()).hash().equals(batch.hash())) {
+      throw new MalformedDataException(
+          "batch sequence=" + batch.header().sequence() + " is corrupt");
+    }
+  }
+
+  /**
+   * Fails if a later batch of the group is lost. One that the site has deleted is at the depots.
+   */
+  private void checkSiblings(BatchHeader header) {
+    int siblingCount = Objects.requireNonNull(header.group()).laterSiblings().size();
+    List<Batch> siblings = sourceBatches.listLaterSiblings(header);
+    siblings.forEach(SealedBatchTransfer::checkHash);
+    if (siblings.size() < siblingCount && copy.isAnyDamaged("_syncline_sealed")) {
+      throw new MalformedDataException(
+          "a sibling of batch sequence=" + header.sequence() + " is unreadable");
+    }
+    intactSequence = header.sequence() + siblingCount;
+  }
+
+  /** Returns {@code batch} after the target's chain head. It awaits no sibling that is lost. */
+  private Batch relinkBatch(Batch batch, long schemaHash) {
+    BatchHeader header =
+        batch
+            .header()
+            .withPredecessor(targetBatches.getChainHead(), targetBatches.getHeadLink(), schemaHash);
+    PartitionGroup group = header.group();
+    if (group != null) {
+      header =
+          header.withGroup(
+              header.segmentLink(),
+              targetBatches
+                  .createLinker(header.siteId())
+                  .appendLink(
+                      new Link(group.partitionId(), header.maxClock()),
+                      batch.header().sequence() <= intactSequence
+                          ? group.laterSiblings()
+                          : List.of()));
+    }
+    return batch.withHeader(header);
+  }
+
   private void appendBatch(Batch batch, Receipt receipt) {
     BatchHeader header = batch.header();
     ChainHead head = targetBatches.getChainHead();
@@ -110,12 +162,7 @@ final class SealedBatchTransfer {
             && (head.hash().equals(header.predecessor())
                 || (!hasLostBatch && applied.isPredecessorApplied(header)));
     // No site applies a batch whose predecessor is lost. Applying its edits twice is harmless.
-    Batch linked =
-        isLinked
-            ? batch
-            : Batch.decode(
-                ByteSource.concatenate(
-                    header.withPredecessor(head, schemaHash).encode(), batch.body()));
+    Batch linked = isLinked ? batch : relinkBatch(batch, schemaHash);
     // No edit before sealedMillis counts as having seen the batch.
     long sealedMillis =
         isLinked && receipt.offset >= 0
@@ -132,7 +179,7 @@ final class SealedBatchTransfer {
   }
 
   /**
-   * Appends one batch with the edits of every unreadable batch, and of the readable ones after the
+   * Appends one group with the edits of every unreadable batch, and of the readable ones after the
    * first.
    */
   private void recoverEdits() {
@@ -149,12 +196,13 @@ final class SealedBatchTransfer {
   private void appendRecoveredBatch() {
     ChainHead head = targetBatches.getChainHead();
     try (BodySpool spool = new BodySpool(copy.getDatabase().getFile().resolveSibling(""))) {
-      new BatchRecovery(copy, copiedClock)
-          .buildBatch(head, spool)
-          .ifPresent(
-              batch ->
-                  target.runWithoutFsync(
-                      () -> appendBatch(batch, new Receipt(batch.header().sequence(), 0, -1))));
+      List<Batch> batches =
+          new BatchRecovery(copy, copiedClock)
+              .buildBatches(head, targetBatches.createLinker(target.getSiteId()), spool);
+      target.runWithoutFsync(
+          () ->
+              batches.forEach(
+                  batch -> appendBatch(batch, new Receipt(batch.header().sequence(), 0, -1))));
       mergeBatches();
     }
   }

@@ -3,11 +3,11 @@ package io.syncline.storage.salvage;
 import io.syncline.core.SynclineException;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
-import io.syncline.storage.schema.definition.SchemaObject;
-import io.syncline.storage.schema.definition.TableInfo;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.schema.TableInfo;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
@@ -56,14 +56,56 @@ final class StoredRecordTransfer {
         });
   }
 
+  /**
+   * Copies the readable values of a table that needs application code, and that {@link
+   * #tryCopyTable} has refused, to a new table without constraints, collations and indexes. Does
+   * nothing for any other table.
+   */
+  static void copyValues(Path sourceFile, Database target, String tableName, SalvageReport report) {
+    String copyName =
+        IntStream.iterate(1, number -> number + 1)
+            .mapToObj(number -> Text.format("local_salvaged_%d_%s", number, tableName))
+            .filter(name -> SchemaObject.find(target, "table", name).isEmpty())
+            .findFirst()
+            .orElseThrow();
+    SalvageReport.tryStep(
+        () -> {
+          try (Database source = Database.openReadOnly(sourceFile)) {
+            checkCondition(
+                needsApplicationCode(source, SqlText.quoteIdentifier(tableName)),
+                "it needs no application code");
+            ApplicationStubs.registerCollations(source, tableName);
+            target.runInTransaction(
+                () -> {
+                  target.executeScript(
+                      Text.format(
+                          "CREATE TABLE %s(%s)",
+                          SqlText.quoteIdentifier(copyName),
+                          formatStoredColumns(source, tableName)));
+                  ReadableRows.copyRows(source, tableName, target, copyName);
+                });
+            report.addLoss(
+                Text.format(
+                    "the index entries of %s, which need the application's code (its readable rows are in %s)",
+                    tableName, copyName));
+          }
+        });
+  }
+
+  private static String formatStoredColumns(Database database, String tableName) {
+    return TableInfo.readTable(database, tableName).getStoredColumns().stream()
+        .map(column -> SqlText.quoteIdentifier(column.name()))
+        .collect(Collectors.joining(", "));
+  }
+
   private static void checkSource(Database source, String tableName) {
     String name = SqlText.quoteIdentifier(tableName);
     checkCondition(needsApplicationCode(source, name), "it needs no application code");
     ApplicationStubs.registerCollations(source, tableName);
     source.forEachRow(
-        TableInfo.readTable(source, tableName).getStoredColumns().stream()
-            .map(column -> SqlText.quoteIdentifier(column.name()))
-            .collect(Collectors.joining(", ", "SELECT ", " FROM " + name + " NOT INDEXED")),
+        Text.format(
+            "SELECT %s FROM %s",
+            formatStoredColumns(source, tableName), TableInfo.formatTableScan(source, tableName)),
         row ->
             checkCondition(
                 IntStream.range(0, row.getColumnCount())

@@ -1,4 +1,4 @@
-/** Applies migrations to a replica, and repairs its schema. */
+/** Reads a database's schema objects, and collects diagnostics about them. */
 @NullMarked
 package io.syncline.storage.schema;
 

@@ -3,6 +3,7 @@ package io.syncline.storage.sqlite;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
 
 /** Has SQLite apply a column affinity to a value. */
 public final class Affinities {

@@ -1,5 +1,8 @@
 package io.syncline.storage.sqlite;
 
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,6 +5,8 @@ import static io.syncline.core.sql.SqlText.quoteString;
 import io.syncline.core.schema.PortabilityRules;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -59,9 +61,13 @@ public final class FixedTimeFunctions implements AutoCloseable {
     return functionName.equals("strftime") ? 1 : 0;
   }
 
+  public static boolean canReadCurrentTime(String sql) {
+    return CURRENT_TIME.matcher(sql).find();
+  }
+
   /** Does nothing unless {@code script} can read the current time, since the overrides are slow. */
   public void installOn(Database database, String script) {
-    if (!CURRENT_TIME.matcher(script).find()) {
+    if (!canReadCurrentTime(script)) {
       return;
     }
     Map<String, String> builtInNames = new HashMap<>(FUNCTIONS_BY_TIME_KEYWORD);

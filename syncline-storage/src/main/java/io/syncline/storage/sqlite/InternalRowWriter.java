@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes whole rows of Syncline's own tables within one transaction. A write may stay invisible to
- * queries until the commit. Values have the types that {@link Statement#bindAll} accepts and need
+ * queries until the commit. Values have the types that {@code Statement.bindAll} accepts and need
  * no conversion by the column's affinity.
  */
 public interface InternalRowWriter {

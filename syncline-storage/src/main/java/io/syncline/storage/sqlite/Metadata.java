@@ -1,6 +1,7 @@
 package io.syncline.storage.sqlite;
 
 import io.syncline.core.codec.Hash;
+import io.syncline.pages.sqlite.Database;
 import java.util.Optional;
 
 /** Named scalars of a replica, in the table {@code _syncline_meta}. */

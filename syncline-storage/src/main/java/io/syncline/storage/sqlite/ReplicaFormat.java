@@ -2,23 +2,29 @@ package io.syncline.storage.sqlite;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 
 /** The version of the {@code _syncline_*} objects in a replica or snapshot file. */
 public final class ReplicaFormat {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
-  /** Counts the additions since version 2. */
-  private static final int REVISION = 5;
+  /** The revision of version 3 that release 0.3.0 writes. */
+  private static final int VERSION_3_REVISION = 5;
 
   private ReplicaFormat() {}
 
   public static void recordFormat(Database database) {
     new Metadata(database).setValue("format_version", VERSION);
-    new Metadata(database).setValue("format_revision", REVISION);
   }
 
-  public static boolean hasCurrentRevision(Database database) {
-    return new Metadata(database).getLong("format_revision") >= REVISION;
+  /** Marks a snapshot as one of release 0.3.0. */
+  public static void recordVersion3(Database database) {
+    new Metadata(database).setValue("format_version", 3);
+    new Metadata(database).setValue("format_revision", VERSION_3_REVISION);
+  }
+
+  public static boolean isCurrent(Database database) {
+    return readVersion(database) == VERSION;
   }
 
   /** Fails unless the rows, row clocks and batch records of the file are readable as they are. */

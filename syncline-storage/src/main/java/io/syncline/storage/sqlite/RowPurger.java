@@ -1,6 +1,8 @@
 package io.syncline.storage.sqlite;
 
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

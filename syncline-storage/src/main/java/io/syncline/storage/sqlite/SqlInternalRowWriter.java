@@ -4,6 +4,8 @@ import io.syncline.core.codec.ByteSource;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

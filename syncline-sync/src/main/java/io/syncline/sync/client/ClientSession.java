@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.FleetView;
@@ -58,7 +59,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   private final HistoryFetcher historyFetcher;
   private final PartRequester parts;
   private final long distrustedDepotCount;
-  private final LinkSpeedProbe speedProbe;
+  private final SnapshotSwitch snapshotSwitch;
   private final CompletableFuture<Status> roundEnd = new CompletableFuture<>();
   private final CompletableFuture<RuntimeException> closure = new CompletableFuture<>();
 
@@ -95,10 +96,12 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     link = agreement.link();
     receivedHeads = agreement.sentVector().createCopy();
     isDepotIsolated = agreement.welcome().getIsIsolated();
+    VersionVector depotVector =
+        VectorCodec.applyDifference(agreement.peerVector(), agreement.welcome().getReceiptHeads());
     pushSender =
         new PushSender(
             services,
-            agreement.peerVector(),
+            depotVector,
             agreement.welcome().getUploadsList(),
             agreement.clockSteps(),
             this);
@@ -115,7 +118,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     reporter =
         new StatusReporter(
             services, link, agreement.clockSteps(), this::isDepotIsolated, this::addHistoryProblem);
-    speedProbe = new LinkSpeedProbe(services.getClock(), agreement.welcome());
+    snapshotSwitch = new SnapshotSwitch(services, agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
     distrustedDepotCount = services.getControl().getView().countDistrustedDepots();
     pullProblem = round.getRebuildProblem();
@@ -134,9 +137,8 @@ final class ClientSession implements Link.Listener, PushSender.Target {
               .thenCompose(unused -> historyFetcher.applyLateMigrations())
               .thenCompose(unused -> checkOwnBatchesMissing()),
           isOwnBatchMissing -> {
-            if (isOwnBatchMissing) {
-              round.requestLog();
-              roundEnd.completeExceptionally(new Failover.ReconnectException());
+            if (isOwnBatchMissing || (isSnapshotOptional() && !canLoadSnapshot())) {
+              reconnectForLog();
             } else {
               loadSnapshot();
             }
@@ -159,6 +161,10 @@ final class ClientSession implements Link.Listener, PushSender.Target {
 
   boolean isDepotIsolated() {
     return isDepotIsolated;
+  }
+
+  StatusReporter getReporter() {
+    return reporter;
   }
 
   PushSender getPushSender() {
@@ -342,14 +348,21 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   }
 
   private void recordRange(CompressedRange encoded, StoredRange range, boolean isOwn) {
-    receivedHeads.advanceTo(encoded.getStreamId(), encoded.getStartOffset() + range.entryCount());
+    receivedHeads.advanceTo(
+        new StreamHead(
+            encoded.getPartitionId(),
+            encoded.getStreamId(),
+            encoded.getStartOffset() + range.entryCount()));
     parts.recordRange(range, encoded.getIsPartEnd());
     if (pullState == PullState.RECEIVING) {
       reportProgress(
           SyncProgress.Phase.PULL,
           parts.getReceivedByteCount(),
           agreement.welcome().getBacklogByteCount());
-      if (speedProbe.isSnapshotFaster(parts.getReceivedByteCount())) {
+      SnapshotSwitch.Action action = snapshotSwitch.recordRange(range);
+      if (action == SnapshotSwitch.Action.ANNOUNCE_SNAPSHOT) {
+        link.send(Message.newBuilder().setIsSnapshotExpected(true));
+      } else if (action == SnapshotSwitch.Action.LOAD_SNAPSHOT) {
         round.requestSnapshot();
         roundEnd.completeExceptionally(new Failover.ReconnectException());
         return;
@@ -371,7 +384,10 @@ final class ClientSession implements Link.Listener, PushSender.Target {
               .getApplier()
               .awaitApplied(agreement.peerVector())
               .thenCompose(unused -> historyFetcher.applyLateBatches())
-              .thenCompose(unused -> round.recoverSkippedEntries(link, this::checkSealAllowed)),
+              .thenCompose(
+                  unused ->
+                      round.finishPull(
+                          link, historyFetcher.needsSnapshot(), this::checkSealAllowed)),
           isSnapshotLoaded -> {
             if (isSnapshotLoaded) {
               roundEnd.completeExceptionally(new Failover.ReconnectException());
@@ -402,22 +418,36 @@ final class ClientSession implements Link.Listener, PushSender.Target {
                         .containsChain(replica.getSiteId(), chain));
   }
 
+  /** Returns whether the depot's log also has the backlog. */
+  private boolean isSnapshotOptional() {
+    return !agreement.welcome().getOwnChain().isEmpty();
+  }
+
+  private boolean canLoadSnapshot() {
+    return services.getApplier().getSchemaVersion() >= agreement.welcome().getSnapshotVersion()
+        && services.getApplier().getProblem() == null;
+  }
+
+  private void reconnectForLog() {
+    round.requestLog();
+    roundEnd.completeExceptionally(new Failover.ReconnectException());
+  }
+
   private void loadSnapshot() {
-    int schemaVersion = services.getApplier().getSchemaVersion();
-    int snapshotVersion = agreement.welcome().getSnapshotVersion();
-    if (schemaVersion >= snapshotVersion && services.getApplier().getProblem() == null) {
+    if (canLoadSnapshot() || round.isSubscriptionChangeDue()) {
       link.continueWith(
-          round.loadSnapshot(link, this::checkSealAllowed),
+          round.loadSnapshot(link, isSnapshotOptional(), this::checkSealAllowed),
           unused -> roundEnd.completeExceptionally(new Failover.ReconnectException()));
       return;
     }
     reporter.recordUnusableSnapshot();
+    round.recordUnusableSnapshot();
     pullProblem =
         Text.format(
             "cannot pull: this site is behind the depot's retention and needs its snapshot, which has"
                 + " schema version %d, while this site stays at %d; %s",
-            snapshotVersion,
-            schemaVersion,
+            agreement.welcome().getSnapshotVersion(),
+            services.getApplier().getSchemaVersion(),
             Objects.requireNonNullElse(
                 services.getApplier().getProblem(), "raise or remove the pin"));
     finishPull();
@@ -440,6 +470,13 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   }
 
   private void finishPull() {
+    if (pullProblem == null && round.isSubscriptionOutdated()) {
+      pullProblem =
+          Text.format(
+              "this site keeps its partitions, because the subscription to %s needs a snapshot of schema version %d; raise or remove any pin, and sync again",
+              services.getSite().getSubscription(),
+              services.getControl().getView().getSchemaVersion());
+    }
     pullState = PullState.DONE;
     finishRoundIfDone();
   }

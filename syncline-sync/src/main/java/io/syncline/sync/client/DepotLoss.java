@@ -1,9 +1,9 @@
 package io.syncline.sync.client;
 
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.report.SyncProblem;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;

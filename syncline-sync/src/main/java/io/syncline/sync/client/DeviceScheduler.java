@@ -3,9 +3,9 @@ package io.syncline.sync.client;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.report.SyncProblem;
+import io.syncline.sync.bootstrap.SnapshotCatchUp;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
-import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OwnEntryResolver;
@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,11 +49,15 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
 
   private @Nullable List<Address> watchedDepots;
   private @Nullable SyncRound round;
+  private List<Address> roundDepots = List.of();
   private @Nullable CompletableFuture<Void> stopped;
   private EventLoop.@Nullable Timer reconnectTimer;
 
   /** The depot that a live connection has just lost, which the next round tries last. */
   private @Nullable Address lostAddress;
+
+  /** Set from the report of a blocking lock until that lock is released. */
+  private @Nullable CompletableFuture<Boolean> lockReport;
 
   private boolean isLive;
 
@@ -202,6 +207,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
     SyncRound started =
         new SyncRound(services, listener, ownEntries, sealThrottle, watchedDepots != null);
     round = started;
+    roundDepots = depots;
     Failover<SyncResult> failover = createFailover(depots, started);
     Futures.handleOutcome(
         services
@@ -256,6 +262,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
               }
               replica.getOutbox().tryRecordClockSample();
               replica.getOutbox().refreshClockReading();
+              replica.getOutbox().tryBackUpRecords();
             })
         .handle(
             (unused, storageFailure) -> {
@@ -372,6 +379,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
   private void runHeartbeat() {
     services.getClockRecorder().recordSample();
     List.copyOf(failovers).forEach(Failover::runHeartbeat);
+    reportBlockingLock();
     ClientSession session = isLive ? getSession() : null;
     depotProbe.runHeartbeat(
         session != null && session.isDepotIsolated() ? session.getLink() : null,
@@ -383,6 +391,23 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
           services.getControl().refreshView(),
           view -> {},
           failure -> LOGGER.debug("cannot read the control records", failure));
+    }
+  }
+
+  private void reportBlockingLock() {
+    Optional<String> problem = services.findLockProblem();
+    if (problem.isPresent() && (lockReport == null || lockReport.isCompletedExceptionally())) {
+      if (lockReport == null) {
+        LOGGER.warn("{}", problem.get());
+      }
+      Failover<Boolean> failover = createFailover(roundDepots, new LockReportSession(services));
+      lockReport = failover.start().whenComplete((result, failure) -> removeFailover(failover));
+    } else if (problem.isEmpty() && lockReport != null && lockReport.isDone()) {
+      lockReport = null;
+      ClientSession session = getSession();
+      if (session != null) {
+        session.getReporter().invalidateReport();
+      }
     }
   }
 

@@ -1,14 +1,14 @@
 package io.syncline.sync.client;
 
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.integrity.ContentComparer;
-import io.syncline.sync.integrity.NodeSupervisor;
 import io.syncline.sync.integrity.Resolution;
+import io.syncline.sync.node.NodeSupervisor;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.Pruner;
 import io.syncline.sync.protocol.SyncSettings;
@@ -150,6 +150,11 @@ final class DeviceSupervisor
   }
 
   @Override
+  public void onConnect() {
+    listener.onConnect();
+  }
+
+  @Override
   public void onProgress(SyncProgress progress) {
     listener.onProgress(progress);
   }
@@ -180,7 +185,7 @@ final class DeviceSupervisor
             .thenCompose(instance -> instance.comparer().discardCorruptClocks(failure));
   }
 
-  /** Corrupt row clocks fail a seal. The comparison after the next round restores them. */
+  /** Corrupt row clocks fail a seal, so the round is repeated after their recovery. */
   private static CompletableFuture<SyncResult> runRound(Instance instance, List<Address> depots) {
     return instance
         .scheduler()

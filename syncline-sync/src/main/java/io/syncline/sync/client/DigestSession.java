@@ -33,7 +33,8 @@ final class DigestSession implements Failover.Exchange<DigestComparison> {
     String depotName = link.getPeer().name();
     return services
         .getReplica()
-        .submit(ReplicaDigests::computeDigest)
+        .submit(
+            replica -> ReplicaDigests.computeDigest(replica, services.getSite().getSubscription()))
         .thenCombine(
             depotDigest, (own, depot) -> DigestComparison.compareDigests(depotName, own, depot));
   }

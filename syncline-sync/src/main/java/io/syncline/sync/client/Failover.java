@@ -7,7 +7,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.CorruptRangeException;
 import io.syncline.storage.log.RangeConflictException;
-import io.syncline.sync.control.PeerVersion;
+import io.syncline.sync.connection.PeerVersion;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.wire.Hello;
@@ -60,6 +60,7 @@ final class Failover<T> implements DepotDialer.Listener {
   private final Deque<Address> remainingAddresses = new ArrayDeque<>();
   private @Nullable DepotDialer dialer;
   private DepotDialer.@Nullable Attempt attempt;
+  private @Nullable SilentDepotProbe silenceProbe;
   private @Nullable T provisionalResult;
   private int failedPassCount;
   private int heartbeatCount;
@@ -136,6 +137,7 @@ final class Failover<T> implements DepotDialer.Listener {
   /** Fails the result if it is not complete, and closes the links. */
   void cancel(RuntimeException cause) {
     result.completeExceptionally(cause);
+    stopSilenceProbe();
     if (dialer != null) {
       dialer.stopDialing();
     }
@@ -147,6 +149,10 @@ final class Failover<T> implements DepotDialer.Listener {
   @Override
   public void onConnection(DepotDialer.Attempt opened) {
     attempt = opened;
+    if (failedPassCount == 0 && !remainingAddresses.isEmpty()) {
+      silenceProbe =
+          new SilentDepotProbe(services, opened.handshake().getLink(), remainingAddresses);
+    }
     Futures.handleOutcome(
         opened.handshake().getResult().thenCompose(this::startSession),
         this::acceptOutcome,
@@ -189,7 +195,7 @@ final class Failover<T> implements DepotDialer.Listener {
 
   private CompletableFuture<T> startSession(OutboundHandshake.Agreement agreement) {
     PeerVersion version = agreement.link().getPeerVersion();
-    if (version.isOlder()) {
+    if (!version.supportsLevel(services.getControl().getView().getFeatureLevel())) {
       throw new ProtocolException(
           Text.format(
               "%s runs release %s, which cannot read the edits of release %s; they are saved, so upgrade the depot and sync again",
@@ -198,7 +204,14 @@ final class Failover<T> implements DepotDialer.Listener {
     return exchange.startSession(agreement);
   }
 
+  private void stopSilenceProbe() {
+    if (silenceProbe != null) {
+      silenceProbe.stopProbe();
+    }
+  }
+
   private void acceptOutcome(T outcome) {
+    stopSilenceProbe();
     if (exchange.isProvisional(outcome)) {
       provisionalResult = outcome;
       dialNextDepot();
@@ -208,6 +221,7 @@ final class Failover<T> implements DepotDialer.Listener {
   }
 
   private void handleFailure(DepotDialer.Attempt failed, RuntimeException failure) {
+    stopSilenceProbe();
     failed.handshake().getLink().close();
     if (failure instanceof ReconnectException) {
       remainingAddresses.addFirst(failed.address());

@@ -1,7 +1,7 @@
 package io.syncline.sync.client;
 
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.Optional;
 

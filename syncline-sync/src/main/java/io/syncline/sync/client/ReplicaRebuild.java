@@ -2,29 +2,33 @@ package io.syncline.sync.client;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.Replica;
 import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.storage.merge.DeletedOwnBatchException;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.migration.PinOverride;
+import io.syncline.storage.rebuild.RebuildPipeline;
+import io.syncline.sync.bootstrap.SnapshotFetcher;
+import io.syncline.sync.connection.SnapshotExchange;
 import io.syncline.sync.control.FleetView;
-import io.syncline.sync.control.SnapshotExchange;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.integrity.HistoryFetcher;
-import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.wire.Message;
-import io.syncline.sync.runtime.Connection;
+import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Backup;
+import io.syncline.sync.site.MigrationBases;
+import io.syncline.sync.site.PinFile;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.wire.Handshakes;
@@ -34,10 +38,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +55,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaRebuild {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRebuild.class);
-
-  /** Each attempt downloads a snapshot. The pull between two can supply what the first lacked. */
-  private static final int MAX_REMOVAL_ATTEMPT_COUNT = 3;
 
   private final NodeServices services;
   private Set<Integer> contactedDepotIds = Set.of();
@@ -113,12 +116,6 @@ final class ReplicaRebuild {
         .getClockRecorder()
         .recordAcceptance(agreement)
         .thenCompose(unused -> applyLateMigrations(agreement))
-        .thenCompose(unused -> services.getReplica().submit(this::isRemovalDue))
-        .thenCompose(
-            isDue ->
-                isDue
-                    ? removeWritesWithoutRebuild(agreement, progress, listener)
-                    : CompletableFuture.completedFuture(true))
         .thenCompose(unused -> replaceReplica(agreement, progress, listener))
         .handle((unused, failure) -> recordOutcome(failure, agreement.link().getPeer().siteId()))
         .thenAccept(unused -> {});
@@ -134,74 +131,15 @@ final class ReplicaRebuild {
         .whenComplete((unused, failure) -> fetcher.close());
   }
 
-  private boolean isRemovalDue(Replica replica) {
-    services.getSite().applyMigrations(replica);
-    replica.applyAwaitingMigrations();
-    return replica.getSchema().getVersion() < replica.getSchema().getLatestVersion()
-        && new Metadata(replica.getDatabase()).getLong(getRemovalCounterName())
-            < MAX_REMOVAL_ATTEMPT_COUNT;
-  }
-
-  private String getRemovalCounterName() {
-    return "removal_attempt_count:" + services.getControl().getView().countDistrustedDepots();
-  }
-
-  /** For a site that stays below the schema version of snapshots. Its rebuild remains due. */
-  private CompletableFuture<Boolean> removeWritesWithoutRebuild(
-      OutboundHandshake.Agreement agreement, TransferProgress progress, SyncListener listener) {
-    Path file = services.getSite().getSnapshotDownloadFile();
-    return SnapshotExchange.of(agreement.link().getConnection())
-        .startDownload(file, progress, ManifestRequest.newBuilder().setIsFresh(true).build())
-        .thenCompose(
-            unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
-        .thenCompose(
-            unused ->
-                services
-                    .getReplica()
-                    .submit(
-                        replica -> {
-                          try {
-                            String counterName = getRemovalCounterName();
-                            Metadata metadata = new Metadata(replica.getDatabase());
-                            metadata.addToCounter(counterName, 1);
-                            reportRemovedEdits(replica, file, agreement);
-                            MergeResult result = removeUnverifiedWrites(replica, file, agreement);
-                            metadata.setValue(counterName, MAX_REMOVAL_ATTEMPT_COUNT);
-                            return result;
-                          } finally {
-                            SnapshotCatchUp.deleteSnapshot(file);
-                          }
-                        }))
-        .thenApply(
-            result -> {
-              listener.onMerge(result, services.getApplier().getApplied());
-              return true;
-            });
-  }
-
-  private static MergeResult removeUnverifiedWrites(
-      Replica replica, Path file, OutboundHandshake.Agreement agreement) {
-    return replica
-        .getChangeReporter()
-        .callAndReport(
-            () ->
-                replica
-                    .getSnapshotLoader()
-                    .removeUnverifiedWrites(
-                        file, () -> replica.sealEdits(agreement.clockSteps()::checkNoStep)));
-  }
-
   private CompletableFuture<Void> replaceReplica(
       OutboundHandshake.Agreement agreement, TransferProgress progress, SyncListener listener) {
-    Connection connection = agreement.link().getConnection();
+
     Path file = services.getSite().getSnapshotDownloadFile();
     FleetView view = services.getControl().getView();
     Set<Integer> distrustedIds =
         contactedDepotIds.stream().filter(view::isDistrusted).collect(Collectors.toSet());
-    return services
-        .getReplica()
-        .execute(replica -> prepareReplica(replica, agreement))
-        .thenCompose(unused -> services.getControl().downloadSnapshot(connection, file, progress))
+    return downloadBase(agreement, progress, /* isFresh= */ false)
+        .exceptionallyCompose(failure -> downloadAbovePin(failure, agreement, progress))
         .thenCompose(
             unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
         .thenCompose(
@@ -217,6 +155,28 @@ final class ReplicaRebuild {
         .thenAccept(result -> listener.onMerge(result, services.getApplier().getApplied()))
         .thenCompose(unused -> services.getControl().removeContactedDepotIds(distrustedIds))
         .thenAccept(unused -> {});
+  }
+
+  /**
+   * If headquarters has answered that it has no base, no site has the right rows of the pinned
+   * version, and only a {@link PinOverride} removes the forged ones. Otherwise repeats {@code
+   * failure}.
+   */
+  private CompletableFuture<Path> downloadAbovePin(
+      Throwable failure, OutboundHandshake.Agreement agreement, TransferProgress progress) {
+    if (!String.valueOf(Futures.unwrapFailure(failure).getMessage())
+        .contains(MigrationBases.MISSING_BASE_TEXT)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return services
+        .getReplica()
+        .execute(
+            replica -> {
+              PinOverride.raisePin(replica.getSchema(), replica.getOutbox());
+              PinFile.storePin(replica);
+            })
+        .thenCompose(unused -> applyLateMigrations(agreement))
+        .thenCompose(unused -> downloadBase(agreement, progress, /* isFresh= */ false));
   }
 
   /** Returns whether {@link #discardUnloggedEntries} is due. Call it if {@link #isDue} is false. */
@@ -236,13 +196,7 @@ final class ReplicaRebuild {
         .getClockRecorder()
         .recordAcceptance(agreement)
         .thenCompose(unused -> applyLateMigrations(agreement))
-        .thenCompose(
-            unused -> services.getReplica().execute(replica -> prepareReplica(replica, agreement)))
-        .thenCompose(
-            unused ->
-                SnapshotExchange.of(agreement.link().getConnection())
-                    .startDownload(
-                        file, progress, ManifestRequest.newBuilder().setIsFresh(true).build()))
+        .thenCompose(unused -> downloadBase(agreement, progress, /* isFresh= */ true))
         .thenCompose(
             unused -> services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()))
         .thenCompose(
@@ -274,21 +228,56 @@ final class ReplicaRebuild {
     return unwrapped;
   }
 
-  private void prepareReplica(Replica replica, OutboundHandshake.Agreement agreement) {
+  /** Downloads a snapshot whose schema version this site can load. */
+  private CompletableFuture<Path> downloadBase(
+      OutboundHandshake.Agreement agreement, TransferProgress progress, boolean isFresh) {
     if (!agreement.welcome().getPushRefusal().isEmpty()) {
       throw new SynclineException("the depot's clock is implausible; sync with another depot");
     }
+    Path file = services.getSite().getSnapshotDownloadFile();
+    return services
+        .getReplica()
+        .submit(this::findVersionLimit)
+        .thenCompose(
+            limit ->
+                limit.isEmpty()
+                    ? SnapshotExchange.of(agreement.link().getConnection())
+                        .startDownload(
+                            file,
+                            progress,
+                            ManifestRequest.newBuilder().setIsFresh(isFresh).build())
+                    : downloadPinnedBase(agreement, progress, limit.get()));
+  }
+
+  private Optional<VersionLimit> findVersionLimit(Replica replica) {
     services.getSite().applyMigrations(replica);
-    replica.applyAwaitingMigrations();
-    int version = replica.getSchema().getVersion();
-    if (version < replica.getSchema().getLatestVersion()) {
-      throw new SynclineException(
-          Text.format(
-              "snapshots have schemaVersion=%d, and this site stays at %d; %s",
-              replica.getSchema().getLatestVersion(),
-              version,
-              replica.getSchema().getMigrationFailure().orElse("raise or remove the pin")));
-    }
+    int version = replica.getMaxSnapshotVersion();
+    return version == replica.getSchema().getLatestVersion()
+        ? Optional.empty()
+        : Optional.of(
+            new VersionLimit(
+                version,
+                replica.getSchema().getMigrationFailure().orElse("raise or remove the pin")));
+  }
+
+  private CompletableFuture<Path> downloadPinnedBase(
+      OutboundHandshake.Agreement agreement, TransferProgress progress, VersionLimit limit) {
+    Address address =
+        agreement.link().getPeer().siteId() == SiteIdentity.HEADQUARTERS_SITE_ID
+            ? agreement.address()
+            : services.getControl().getView().findAddress(SiteIdentity.HEADQUARTERS_SITE_ID);
+    return SnapshotFetcher.fetchPinnedSnapshot(
+            services, Stream.ofNullable(address).toList(), limit.schemaVersion(), progress)
+        .exceptionally(
+            failure -> {
+              throw new SynclineException(
+                  Text.format(
+                      "it stays at schemaVersion=%d, and headquarters sent no snapshot of that version (%s); %s",
+                      limit.schemaVersion(),
+                      Futures.unwrapFailure(failure).getMessage(),
+                      limit.remedy()),
+                  failure);
+            });
   }
 
   private void reportRemovedEdits(
@@ -296,7 +285,7 @@ final class ReplicaRebuild {
     replica.sealEdits(agreement.clockSteps()::checkNoStep);
     try (StreamLog log = services.getSite().openLog();
         Database snapshot = Database.openReadOnly(snapshotFile)) {
-      new RemovedEdits(replica, snapshot, services.getClock())
+      new RemovedEditQueue(replica, snapshot, services.getClock())
           .reportEdits(log, services.getControl().getView());
     }
   }
@@ -357,20 +346,16 @@ final class ReplicaRebuild {
         && view.findDepotKey(depotId).filter(key -> RangeCodec.isSignedBy(range, key)).isPresent();
   }
 
-  private static MergeResult loadSnapshot(
+  private MergeResult loadSnapshot(
       Replica replica, Path file, OutboundHandshake.Agreement agreement) {
     try {
 
-      return replica.rebuildFromSnapshot(file, agreement.clockSteps()::checkNoStep);
-    } catch (DeletedOwnBatchException e) {
-      try {
-        removeUnverifiedWrites(replica, file, agreement);
-      } catch (SynclineException removalFailure) {
-        e.addSuppressed(removalFailure);
-      }
-      throw e;
+      return services
+          .getSite()
+          .createRebuildPipeline(replica, RebuildPipeline.Scope.CONFIRMED_TRANSACTIONS)
+          .rebuildReplica(file, agreement.clockSteps()::checkNoStep);
     } finally {
-      SnapshotCatchUp.deleteSnapshot(file);
+      DatabaseFiles.deleteLoadedSnapshot(file);
     }
   }
 
@@ -390,6 +375,9 @@ final class ReplicaRebuild {
     isAttempted = true;
     return true;
   }
+
+  /** The version at which a site stays below the fleet's, and how to end that. */
+  private record VersionLimit(int schemaVersion, String remedy) {}
 
   private record BackupFile(Path file, boolean isNew) {}
 

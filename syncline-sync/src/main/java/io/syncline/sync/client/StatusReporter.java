@@ -91,6 +91,10 @@ final class StatusReporter {
     isSnapshotUnusable = true;
   }
 
+  void invalidateReport() {
+    schedule.invalidateReport();
+  }
+
   boolean isAwaitingReply() {
     return !pendingReplies.isEmpty();
   }

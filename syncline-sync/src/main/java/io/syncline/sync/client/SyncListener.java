@@ -9,6 +9,9 @@ import io.syncline.sync.device.SyncResult;
 public interface SyncListener {
   SyncListener NONE = new SyncListener() {};
 
+  /** Called when a depot has accepted the connection of a round. */
+  default void onConnect() {}
+
   default void onProgress(SyncProgress progress) {}
 
   /** Called after each transaction that applied or held received edits. */

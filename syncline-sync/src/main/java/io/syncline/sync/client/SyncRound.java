@@ -1,26 +1,34 @@
 package io.syncline.sync.client;
 
+import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Subscription;
 import io.syncline.storage.Replica;
-import io.syncline.storage.batch.SkippedEntries;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.sync.bootstrap.SnapshotCatchUp;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
-import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.OwnEntryResolver;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.PeerText;
+import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.wire.Link;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One round across all its attempts: it starts a session on each depot and adds up their work. */
 final class SyncRound implements Failover.Exchange<SyncResult> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SyncRound.class);
   private static final int MAX_SNAPSHOT_COUNT = 3;
   private static final int MAX_EXTRA_PULL_COUNT = 3;
 
@@ -38,12 +46,15 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private @Nullable ClientSession session;
   private @Nullable ClientSession countedSession;
   private @Nullable SchemaState initialSchema;
+  private Subscription requestedSubscription = Subscription.ALL;
   private long pushedEditCount;
   private long pushedByteCount;
   private long sentByteCount;
   private long receivedByteCount;
   private long snapshotByteCount;
   private int snapshotCount;
+  private int unusableSnapshotCount;
+  private boolean needsLongerLog;
   private int extraPullCount;
   private boolean isSnapshotLoaded;
   private boolean acceptsOwnEntries;
@@ -52,13 +63,26 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
 
   /** What a Hello needs. A whole status would also inspect the schema and count the outbox. */
   private record SchemaState(
-      int version, int latestVersion, int maxVersion, boolean mayHaveSkippedEntries) {
+      int version,
+      int latestVersion,
+      int maxVersion,
+      Subscription subscription,
+      List<Long> receiptStreamIds) {
     static SchemaState read(Replica replica) {
+      Subscription subscription = replica.getSubscription();
       return new SchemaState(
           replica.getSchema().getVersion(),
           replica.getSchema().getLatestVersion(),
           replica.getSchema().getPin().orElse(Integer.MAX_VALUE),
-          SkippedEntries.isMarked(replica.getDatabase()));
+          subscription,
+          subscription.isAll() ? List.of() : listUnappliedReceiptStreams(replica));
+    }
+
+    private static List<Long> listUnappliedReceiptStreams(Replica replica) {
+      VersionVector applied = replica.getAppliedVector();
+      return replica.getSealedBatches().listReceiptStreams().stream()
+          .filter(streamId -> streamId != 0 && !applied.containsKey(streamId))
+          .toList();
     }
   }
 
@@ -131,6 +155,8 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
 
   @Override
   public CompletableFuture<SyncResult> startSession(OutboundHandshake.Agreement agreement) {
+    listener.onConnect();
+    needsLongerLog = false;
     if (Objects.requireNonNull(initialSchema).latestVersion() > initialSignedVersion) {
       agreement
           .link()
@@ -155,7 +181,12 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   /** A watching device looks for a better depot while it stays connected. */
   @Override
   public boolean isProvisional(SyncResult outcome) {
-    return (outcome.isIsolated() || rebuild.needsOtherDepot()) && !isWatching;
+    return needsLongerLog || ((outcome.isIsolated() || rebuild.needsOtherDepot()) && !isWatching);
+  }
+
+  /** Another depot can have the log that the present one lacks, for example because it is new. */
+  void recordUnusableSnapshot() {
+    needsLongerLog = ++unusableSnapshotCount < Failover.MAX_STALE_DEPOT_COUNT;
   }
 
   @Override
@@ -182,23 +213,54 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     isLogRequested = true;
   }
 
-  /** Merges the depot's snapshot. The next attempt then pulls what follows it. */
-  CompletableFuture<Boolean> loadSnapshot(Link link, Runnable clockCheck) {
+  /**
+   * Merges the depot's snapshot. The next attempt then pulls what follows it, or the whole log if
+   * the snapshot {@code isOptional} and cannot be loaded.
+   */
+  CompletableFuture<Boolean> loadSnapshot(Link link, boolean isOptional, Runnable clockCheck) {
     if (snapshotCount == MAX_SNAPSHOT_COUNT) {
       throw Link.createUnreachableError("its snapshots are older than its log");
     }
     return catchUp
         .loadSnapshot(link, this::reportDownload, clockCheck)
+        .exceptionally(
+            failure -> {
+              RuntimeException cause = Futures.unwrapFailure(failure);
+              if (!isOptional
+                  || !link.isOpen()
+                  || !(cause instanceof SynclineException)
+                  || cause instanceof TransportException) {
+                throw cause;
+              }
+              LOGGER.info("cannot catch up from a snapshot: {}", cause.getMessage());
+              return Optional.empty();
+            })
         .thenApply(this::recordSnapshot);
   }
 
+  /** Returns whether the last Hello named other partitions than the site's signed subscription. */
+  boolean isSubscriptionOutdated() {
+    return !requestedSubscription.equals(services.getSite().getSubscription());
+  }
+
+  /** Returns whether a snapshot must change the subscription, and no pin is known to prevent it. */
+  boolean isSubscriptionChangeDue() {
+    return isSubscriptionOutdated()
+        && snapshotCount < MAX_SNAPSHOT_COUNT
+        && Objects.requireNonNull(initialSchema).maxVersion()
+            >= services.getControl().getView().getSchemaVersion();
+  }
+
   /** Call it after a complete pull. Completes with whether it has loaded a snapshot. */
-  CompletableFuture<Boolean> recoverSkippedEntries(Link link, Runnable clockCheck) {
-    return Objects.requireNonNull(initialSchema).mayHaveSkippedEntries()
-        ? catchUp
-            .recoverSkippedEntries(link, this::reportDownload, clockCheck)
-            .thenApply(result -> result.isPresent() && recordSnapshot(result))
-        : CompletableFuture.completedFuture(false);
+  CompletableFuture<Boolean> finishPull(Link link, boolean needsSnapshot, Runnable clockCheck) {
+    if (isSubscriptionChangeDue()) {
+      return catchUp
+          .changeSubscription(link, this::reportDownload, clockCheck)
+          .thenApply(this::recordSnapshot);
+    }
+    return catchUp
+        .finishPull(link, needsSnapshot && snapshotCount == 0, this::reportDownload, clockCheck)
+        .thenApply(result -> result.isPresent() && recordSnapshot(result));
   }
 
   private boolean recordSnapshot(Optional<MergeResult> result) {
@@ -222,7 +284,10 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private Hello.Builder createHello(SchemaState schema) {
     initialSchema = initialSchema == null ? schema : initialSchema;
     acceptsOwnEntries = ownEntries.acceptsOwnEntries();
+    requestedSubscription = schema.subscription();
     return Hello.newBuilder()
+        .addAllPartitionNames(requestedSubscription.getNames())
+        .addAllReceiptStreamIds(schema.receiptStreamIds())
         .setMode(isWatching ? Hello.Mode.WATCH : Hello.Mode.ROUND)
         .setFirstPartEditCount(services.getSettings().firstPartEditCount())
         .setIsSnapshotRequested(isSnapshotRequested)

@@ -1,23 +1,27 @@
 package io.syncline.sync.client;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.batch.HeldBatches;
-import io.syncline.storage.batch.MissingWrites;
+import io.syncline.storage.batch.BatchClockRanges;
+import io.syncline.storage.batch.MissingWriteDetector;
+import io.syncline.storage.batch.QuarantinedBatchStore;
+import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.collection.BatchReconstruction;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
-import io.syncline.sync.join.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.wire.VectorCodec;
@@ -25,8 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -127,7 +130,7 @@ final class UnloggedEntries {
         () ->
             new Metadata(replica.getDatabase())
                 .setValue(CHECK_MILLIS, services.getClock().getEpochMillis()));
-    SnapshotCatchUp.deleteSnapshot(file);
+    DatabaseFiles.deleteLoadedSnapshot(file);
     throw new SynclineException("the depot's snapshot lacks edits that this site has");
   }
 
@@ -139,12 +142,12 @@ final class UnloggedEntries {
     maxClocks.put(replica.getSiteId(), local.findForkClock(replica.getSiteId()));
     return maxClocks.entrySet().stream()
             .allMatch(entry -> entry.getValue() <= applied.getMaxClock(entry.getKey()))
-        && new HeldBatches(replica.getDatabase())
+        && new QuarantinedBatchStore(replica.getDatabase())
             .listBatches().stream()
                 .allMatch(
                     batch ->
                         applied.isApplied(batch)
-                            || new HeldBatches(snapshot).contains(batch.hash()));
+                            || new QuarantinedBatchStore(snapshot).contains(batch.hash()));
   }
 
   /** A restored depot forks its own chain, and the clocks of its lost writes can be collected. */
@@ -152,12 +155,14 @@ final class UnloggedEntries {
     AppliedBatches applied = new AppliedBatches(snapshot);
     AppliedBatches local = new AppliedBatches(replica.getDatabase());
     int ownSiteId = replica.getSiteId();
+    SealedBatches sealed = replica.getSealedBatches();
+    Optional<BatchHeader> first = sealed.listBatches(0, 1).stream().map(Batch::header).findFirst();
     ChainHead lastDeletedHead =
-        replica.getSealedBatches().listBatches(0, 1).stream()
-            .map(batch -> batch.header().getPredecessorHead())
-            .findFirst()
-            .orElseGet(replica.getSealedBatches()::getChainHead);
-    return applied.isChainApplied(ownSiteId, lastDeletedHead)
+        first.map(BatchHeader::getPredecessorHead).orElseGet(sealed::getChainHead);
+    int partitionId =
+        first.map(BatchHeader::getPredecessorPartitionId).orElseGet(sealed::getHeadPartitionId);
+    return (!replica.getSubscription().contains(partitionId)
+            || applied.isChainApplied(ownSiteId, lastDeletedHead))
         && local.getMaxClocks().keySet().stream()
             .filter(siteId -> siteId != ownSiteId || local.findForkClock(ownSiteId) != 0)
             .allMatch(siteId -> local.isChainProvenIn(applied, siteId));
@@ -165,13 +170,10 @@ final class UnloggedEntries {
 
   /** The greatest clock of a restored site does not cover its other branch. */
   private boolean containsWrites(Database snapshot, Replica replica) {
-    NavigableMap<Long, Long> sealedClocks = new TreeMap<>();
-    replica
-        .getSealedBatches()
-        .listBatches(0, Integer.MAX_VALUE)
-        .forEach(batch -> sealedClocks.put(batch.header().maxClock(), batch.header().minClock()));
-    MissingWrites missingWrites =
-        new MissingWrites(
+    BatchClockRanges sealedClocks = new BatchClockRanges();
+    replica.getSealedBatches().listBatches(0, Integer.MAX_VALUE).forEach(sealedClocks::addBatch);
+    MissingWriteDetector missingWrites =
+        new MissingWriteDetector(
             snapshot,
             new ReplicaSchema(snapshot, replica.getSiteId(), services.getClock()).getCatalog());
     boolean[] isContained = {true};
@@ -183,12 +185,10 @@ final class UnloggedEntries {
                 for (Timestamp time :
                     BatchReconstruction.listWriteTimes(
                         missingWrites.selectMissingWrites(table.getId(), row))) {
-                  Map.Entry<Long, Long> sealed = sealedClocks.ceilingEntry(time.clock());
                   isContained[0] &=
                       time.siteId() == 0
                           || (time.siteId() == replica.getSiteId()
-                              && sealed != null
-                              && sealed.getValue() <= time.clock());
+                              && sealedClocks.containsWrite(table, row.key(), time));
                 }
               });
     }

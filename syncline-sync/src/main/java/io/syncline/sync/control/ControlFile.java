@@ -5,11 +5,11 @@ import io.syncline.core.codec.ByteSource;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Release;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.batch.BodySpool;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
-import io.syncline.storage.sqlite.Statement;
-import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import java.nio.file.Path;
@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates the tables of {@code control.db}, and rebuilds them from the rows that are still valid:
  * after damage, and to upgrade format version 1, which has no checksums. Version 3 adds residual
- * blocks.
+ * blocks, and version 4 the feature level.
  */
 final class ControlFile {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int MAX_EXCLUSIVE_ATTEMPT_COUNT = 50;
 
   /** Exceeds the rows that damage can hide, so that a rebuild never reuses a sequence. */
@@ -195,7 +195,7 @@ final class ControlFile {
     List<ByteSource> records =
         new ArrayList<>(List.of(ByteSource.of(identityFile.enrollmentRecord().toByteArray())));
     identityFile
-        .revocationRecords()
+        .initialRecords()
         .forEach(encoded -> records.add(ByteSource.of(encoded.toByteArray())));
     records.addAll(contents.encodedRecords.values());
     RecordTable table = new RecordTable(database);
@@ -206,7 +206,7 @@ final class ControlFile {
       if (record != null && table.findSequence(record) == 0) {
         position = table.appendRecord(record, position);
         if (record.getKind().isChainEntry() || record.getKind() == RecordKind.DEPOT_CERTIFICATE) {
-          view = new FleetView(view, List.of(record), position);
+          view = new FleetView(view, List.of(record), CertificateDigests.EMPTY, Map.of(), position);
         }
       }
     }

@@ -2,6 +2,7 @@ package io.syncline.sync.control;
 
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.partition.Partitions;
 import io.syncline.sync.control.ControlProto.RecordBody;
 import io.syncline.sync.control.ControlProto.Signed;
 import io.syncline.sync.security.Role;
@@ -10,16 +11,17 @@ import io.syncline.sync.security.SiteCertificate;
 import io.syncline.sync.security.VerifyingKey;
 
 /** A signed fact about the fleet. Parsing does not verify it; {@link RecordVerifier} does. */
-record ControlRecord(Signed signed, RecordBody body, Hash hash) {
+public record ControlRecord(Signed signed, RecordBody body, Hash hash) {
   private static final String PURPOSE = "control record";
 
-  static ControlRecord signRecord(RecordBody.Builder builder, long nowMillis, Signer signer) {
+  public static ControlRecord signRecord(
+      RecordBody.Builder builder, long nowMillis, Signer signer) {
     RecordBody body = builder.setIssueMillis(nowMillis).build();
     Signed signed = Signatures.signBody(PURPOSE, body, signer);
     return new ControlRecord(signed, body, Hash.compute(signed.getBody().toByteArray()));
   }
 
-  static ControlRecord fromSigned(Signed signed) {
+  public static ControlRecord fromSigned(Signed signed) {
     byte[] body = signed.getBody().toByteArray();
     return new ControlRecord(
         signed, Messages.parseMessage(RecordBody.parser(), body), Hash.compute(body));
@@ -33,11 +35,11 @@ record ControlRecord(Signed signed, RecordBody body, Hash hash) {
     return Signatures.verifyBody(PURPOSE, signed, key);
   }
 
-  long getId() {
+  public long getId() {
     return hash.high();
   }
 
-  boolean hasKnownKind() {
+  public boolean hasKnownKind() {
     return body.getKindCase() != RecordBody.KindCase.KIND_NOT_SET;
   }
 
@@ -54,15 +56,21 @@ record ControlRecord(Signed signed, RecordBody body, Hash hash) {
       case REVOKED_SITE_ID -> RecordKind.REVOCATION;
       case DEPOT_ADDRESS -> RecordKind.ADDRESS;
       case SKIP -> RecordKind.SKIP;
-      case RESIDUAL_BLOCK -> RecordKind.RESIDUAL_BLOCK;
+      case RESIDUAL_BLOCK ->
+          body.getPartitionId() == Partitions.SHARED_ID
+              ? RecordKind.RESIDUAL_BLOCK
+              : RecordKind.PARTITION_BLOCK;
+      case SUBSCRIPTION -> RecordKind.SUBSCRIPTION;
+      case PARTITION_NAMES -> RecordKind.PARTITION_NAMES;
+      case FEATURE_LEVEL -> RecordKind.FEATURE_LEVEL;
       case KIND_NOT_SET ->
           throw new MalformedDataException("unknown kind of control record; upgrade Syncline");
     };
   }
 
   /**
-   * Returns the position of a chain entry, part of a block's hash, and for other kinds the site
-   * that they concern.
+   * Returns the position of a chain entry, part of a block's hash, a feature level, a partition id,
+   * and for other kinds the site that they concern.
    */
   int getSubject() {
     return switch (getKind()) {
@@ -71,6 +79,10 @@ record ControlRecord(Signed signed, RecordBody body, Hash hash) {
       case REVOCATION -> body.getRevokedSiteId();
       case ADDRESS -> body.getDepotAddress().getSiteId();
       case SKIP -> body.getSkip().getSiteId();
+      case FEATURE_LEVEL -> body.getFeatureLevel();
+      case SUBSCRIPTION -> body.getSubscription().getSiteId();
+      case PARTITION_NAMES -> PartitionRecords.FULL_COPY_ID;
+      case PARTITION_BLOCK -> body.getPartitionId();
       case RESIDUAL_BLOCK -> getBlockSubject(Hash.compute(body.getResidualBlock().toByteArray()));
     };
   }

@@ -6,7 +6,7 @@ import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.Publication;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.control.ControlProto.Records;
 import io.syncline.sync.control.ControlProto.Signed;
@@ -19,9 +19,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -42,6 +44,7 @@ public final class ControlStore implements AutoCloseable {
   private final LocalStateTable localStates;
   private final ControlFile file;
   private final CredentialsFile identityFile;
+  private final DeviceNames deviceNames = new DeviceNames(this);
   private volatile FleetView view;
 
   private ControlStore(Database database, CredentialsFile identityFile) {
@@ -138,10 +141,31 @@ public final class ControlStore implements AutoCloseable {
         : addresses;
   }
 
-  /** Returns every enrolled site, by site id. */
+  /** Finds the name of any site, also on a device that does not store its certificate. */
+  public Optional<String> findSiteName(int siteId) {
+    return findSite(siteId)
+        .map(site -> site.identity().name())
+        .or(() -> deviceNames.findName(siteId));
+  }
+
+  /** Returns every site for which {@link #findSiteName} finds {@code name}. */
+  public List<Integer> listSiteIds(String name) {
+    return Stream.concat(
+            listSitesByName(name).stream().map(site -> site.identity().siteId()),
+            deviceNames.streamSiteIds(name))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns, by site id, the sites whose certificates are stored. A depot stores all. */
   public synchronized List<EnrolledSite> listSites() {
     refreshView();
     return callWithRepair(table::listCertificates).stream().map(this::describeSite).toList();
+  }
+
+  /** Returns the ids of {@link #listSites}, without reading the certificates. */
+  public BitSet readEnrolledSiteIds() {
+    return callWithTable(RecordTable::readEnrolledSiteIds);
   }
 
   public synchronized Optional<EnrolledSite> findSite(int siteId) {
@@ -168,7 +192,7 @@ public final class ControlStore implements AutoCloseable {
   }
 
   /** Returns every site that has had {@code name}. */
-  public synchronized List<EnrolledSite> listSitesByName(String name) {
+  private synchronized List<EnrolledSite> listSitesByName(String name) {
     refreshView();
     return callWithRepair(() -> table.findCertificates(name)).stream()
         .map(this::describeSite)
@@ -214,7 +238,30 @@ public final class ControlStore implements AutoCloseable {
 
   /** Verifies and stores the records that another site exported. */
   public void importRecords(byte[] encoded) {
-    addRecords(Messages.parseMessage(Records.parser(), encoded).getRecordsList());
+    importRecords(encoded, new OmittedBlocks(this, 0));
+  }
+
+  public void importRecords(byte[] encoded, OmittedBlocks omittedBlocks) {
+    List<Signed> records = new ArrayList<>();
+    Map<Integer, String> omittedNames = new HashMap<>();
+    for (Signed signed : Messages.parseMessage(Records.parser(), encoded).getRecordsList()) {
+      ControlRecord record = ControlRecord.fromSigned(signed);
+      if (omittedBlocks.containsRecord(record)
+          || (!getIdentity().role().isDepot()
+              && !view.getPartitionRecords().isStoredByDevice(record, getIdentity().siteId()))) {
+        continue;
+      }
+      if (getIdentity().role().isDepot()
+          || CertificateDigests.isStoredByDevice(record, getIdentity().siteId())) {
+        records.add(signed);
+      } else {
+        omittedNames.put(record.getSubject(), record.body().getCertificate().getName());
+      }
+    }
+    addRecords(records);
+    if (!omittedNames.isEmpty()) {
+      deviceNames.storeNames(omittedNames, Map.of());
+    }
   }
 
   /** Stores the records of {@code source} that are not publications. */
@@ -225,6 +272,7 @@ public final class ControlStore implements AutoCloseable {
             .map(ControlRecord::signed)
             .toList());
     RecordStates.writeRevocationState(this, RecordStates.mayLackRevocations(source));
+    getContactedDepots().updateIds(depotIds -> depotIds.or(source.getContactedDepots().readIds()));
   }
 
   /** Records that the file came from a backup, and so may lack records that this site had. */
@@ -238,7 +286,7 @@ public final class ControlStore implements AutoCloseable {
   }
 
   /** Verifies and stores all of {@code records} or none. Returns their sequences. */
-  BitSet addRecords(List<Signed> records) {
+  public BitSet addRecords(List<Signed> records) {
     return callInTransaction(
         initialView -> {
           BitSet sequences = new BitSet();
@@ -260,50 +308,54 @@ public final class ControlStore implements AutoCloseable {
   }
 
   /** Runs {@code work} on the latest view, excluding every other writer of any process. */
-  synchronized <T> T callInTransaction(Function<FleetView, T> work) {
+  public synchronized <T> T callInTransaction(Function<FleetView, T> work) {
     T result =
         callWithRepair(() -> database.callInTransaction(() -> work.apply(table.advanceView(view))));
     refreshView();
     return result;
   }
 
-  synchronized <T> T callWithTable(Function<RecordTable, T> work) {
+  public synchronized <T> T callWithTable(Function<RecordTable, T> work) {
     return callWithRepair(() -> work.apply(table));
   }
 
   /** Stores a record that this site has just signed. Call it inside a transaction. */
-  synchronized void appendOwnRecord(ControlRecord record) {
+  public synchronized void appendOwnRecord(ControlRecord record) {
     if (table.findSequence(record) == 0) {
       table.appendRecord(record);
     }
   }
 
   /** Returns a value that is not replicated, or an empty array. */
-  synchronized byte[] readLocalState(String name) {
+  public synchronized byte[] readLocalState(String name) {
     return callWithRepair(() -> localStates.readValue(name));
   }
 
-  synchronized void writeLocalState(String name, byte[] value) {
+  public synchronized void writeLocalState(String name, byte[] value) {
     localStates.writeValue(name, value);
   }
 
   /** On a device: the depots that it has connected to, except those that a rebuild has undone. */
-  SiteIdSet getContactedDepots() {
+  public SiteIdSet getContactedDepots() {
     return new SiteIdSet(this, "contacted_depot_ids");
   }
 
+  public DeviceNames getDeviceNames() {
+    return deviceNames;
+  }
+
   /** Does nothing on a depot. */
-  void recordDepotContact(int depotId) {
+  public void recordDepotContact(int depotId) {
     if (!getIdentity().role().isDepot()) {
       getContactedDepots().addId(depotId);
     }
   }
 
-  Path getDirectory() {
+  public Path getDirectory() {
     return DurableFiles.getParentDirectory(database.getFile());
   }
 
-  Signer getAuthoritySigner() {
+  public Signer getAuthoritySigner() {
     Signer authority = identityFile.authority();
     if (authority == null) {
       throw new SynclineException(

@@ -32,14 +32,15 @@ import org.jspecify.annotations.Nullable;
  * CRC-32C followed by the {@link StoredCredentials} message that it covers.
  *
  * @param enrollmentRecord lets the site join at a depot that does not have this record yet
- * @param revocationRecords those of depots, so that the site does not join at a revoked one
+ * @param initialRecords the revocations of depots, so that the site does not join at a revoked one,
+ *     and its subscription
  * @param depotAddresses the depots to try first
  * @param authority the fleet's private key, at headquarters only
  */
 public record CredentialsFile(
     Credentials credentials,
     ByteString enrollmentRecord,
-    List<ByteString> revocationRecords,
+    List<ByteString> initialRecords,
     List<Address> depotAddresses,
     @Nullable Signer authority) {
   private static final String MAGIC = "syncline-credentials ";
@@ -129,7 +130,7 @@ public record CredentialsFile(
             .setTlsPrivateKey(credentials.tlsPrivateKey())
             .setSigner(credentials.signer().toProto())
             .setEnrolmentRecord(enrollmentRecord)
-            .addAllRevocationRecords(revocationRecords);
+            .addAllRevocationRecords(initialRecords);
     depotAddresses.forEach(address -> stored.addDepotAddresses(address.toString()));
     if (authority != null) {
       stored.setAuthority(authority.toProto());

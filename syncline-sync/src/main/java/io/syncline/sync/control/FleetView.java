@@ -1,12 +1,16 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.codec.Hash;
+import io.syncline.core.partition.Subscription;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.Signed;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.CertificateAuthority;
 import io.syncline.sync.security.Credentials;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteCertificate;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.security.VerifyingKey;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,21 +39,34 @@ public final class FleetView {
   private final List<SkippedPredecessor> skippedPredecessors = new ArrayList<>();
   private final List<DepotInfo> depots = new ArrayList<>();
   private final StorePosition position;
+  private final CertificateDigests certificateDigests;
+  private final PartitionRecords partitionRecords;
   private Credentials credentials;
   private ChainEntry chainHead = ChainEntry.getDefaultInstance();
   private Hash chainHash = Hash.ZERO;
+  private int featureLevelNumber;
 
   FleetView(Credentials credentials) {
     this.credentials = credentials;
     this.position = StorePosition.EMPTY;
+    this.certificateDigests = CertificateDigests.EMPTY;
+    this.partitionRecords = PartitionRecords.EMPTY;
   }
 
   /** Creates the view that {@code previous} becomes with {@code records}. */
-  FleetView(FleetView previous, List<ControlRecord> records, StorePosition position) {
+  FleetView(
+      FleetView previous,
+      List<ControlRecord> records,
+      CertificateDigests addedDigests,
+      Map<Integer, Long> addedBlockDigests,
+      StorePosition position) {
+    partitionRecords = previous.partitionRecords.addRecords(records, addedBlockDigests);
     this.position = position;
+    certificateDigests = previous.certificateDigests.addDigests(addedDigests);
     credentials = previous.credentials;
     chainHead = previous.chainHead;
     chainHash = previous.chainHash;
+    featureLevelNumber = previous.featureLevelNumber;
     depotCertificates.putAll(previous.depotCertificates);
     addressRecords.putAll(previous.addressRecords);
     revocations.putAll(previous.revocations);
@@ -73,6 +90,14 @@ public final class FleetView {
     return Collections.unmodifiableList(depots);
   }
 
+  /** Returns the unrevoked depots that have announced an address, other than headquarters. */
+  public List<Integer> listServedDepotIds() {
+    return depots.stream()
+        .filter(depot -> depot.identity().role() == Role.DEPOT && depot.address() != null)
+        .map(depot -> depot.identity().siteId())
+        .toList();
+  }
+
   /** Finds a depot's key. A revoked depot keeps it, since others still relay its streams. */
   public Optional<VerifyingKey> findDepotKey(int siteId) {
     SiteCertificate certificate = depotCertificates.get(siteId);
@@ -84,7 +109,7 @@ public final class FleetView {
   }
 
   /** Returns whether the name of {@code certificate} was revoked after its enrollment. */
-  boolean isNameRevoked(SiteCertificate certificate) {
+  public boolean isNameRevoked(SiteCertificate certificate) {
     return findRequiredStartMillis(certificate.identity().name())
         .filter(millis -> millis != CertificateAuthority.readStartMillis(certificate))
         .isPresent();
@@ -95,7 +120,7 @@ public final class FleetView {
    * {@code name}. It is derived from the record's id, because clocks cannot order the two across a
    * restore.
    */
-  Optional<Long> findRequiredStartMillis(String name) {
+  public Optional<Long> findRequiredStartMillis(String name) {
     return Optional.ofNullable(revocationsByName.get(name))
         .map(record -> 1000L * Math.floorMod(record.getId(), 1_000_000_000));
   }
@@ -109,7 +134,7 @@ public final class FleetView {
     return List.copyOf(revocations.values());
   }
 
-  Optional<Signed> findRevocation(int siteId) {
+  public Optional<Signed> findRevocation(int siteId) {
     return Optional.ofNullable(revocations.get(siteId));
   }
 
@@ -134,6 +159,35 @@ public final class FleetView {
     return chainHead.getSchemaVersion();
   }
 
+  public FeatureLevel getFeatureLevel() {
+    return FeatureLevel.fromNumber(Math.max(featureLevelNumber, chainHead.getFeatureLevel()));
+  }
+
+  public boolean isPartitioned() {
+    return chainHead.getIsPartitioned() || !partitionRecords.equals(PartitionRecords.EMPTY);
+  }
+
+  /** Returns the partitions that {@code site} may receive. */
+  public Subscription getSubscription(SiteIdentity site) {
+    return site.role().isDepot() || !isPartitioned()
+        ? Subscription.ALL
+        : partitionRecords.getSubscription(site.siteId());
+  }
+
+  /**
+   * Returns every partition that {@code site} has ever had, because it can have unsent edits in
+   * each.
+   */
+  public Subscription getWritablePartitions(SiteIdentity site) {
+    return site.role().isDepot() || !isPartitioned()
+        ? Subscription.ALL
+        : partitionRecords.getWritablePartitions(site.siteId());
+  }
+
+  public PartitionRecords getPartitionRecords() {
+    return partitionRecords;
+  }
+
   public List<SkippedPredecessor> getSkippedPredecessors() {
     return Collections.unmodifiableList(skippedPredecessors);
   }
@@ -148,20 +202,24 @@ public final class FleetView {
     return credentials;
   }
 
-  ChainEntry getChainHead() {
+  public ChainEntry getChainHead() {
     return chainHead;
   }
 
-  int getChainLength() {
+  public int getChainLength() {
     return chainHead.getPosition();
   }
 
-  Hash getChainHash() {
+  public Hash getChainHash() {
     return chainHash;
   }
 
-  StorePosition getPosition() {
+  public StorePosition getPosition() {
     return position;
+  }
+
+  public CertificateDigests getCertificateDigests() {
+    return certificateDigests;
   }
 
   /** Returns the address that a depot last announced, or null. */
@@ -170,7 +228,7 @@ public final class FleetView {
     return record == null ? null : Address.parse(record.body().getDepotAddress().getAddress());
   }
 
-  long getAddressVersion(int siteId) {
+  public long getAddressVersion(int siteId) {
     ControlRecord record = addressRecords.get(siteId);
     return record == null ? 0 : record.body().getDepotAddress().getVersion();
   }
@@ -189,7 +247,8 @@ public final class FleetView {
       }
       case REVOCATION -> applyRevocation(record);
       case ADDRESS -> applyAddress(record);
-      case RESIDUAL_BLOCK -> {}
+      case RESIDUAL_BLOCK, PARTITION_BLOCK, PARTITION_NAMES, SUBSCRIPTION -> {}
+      case FEATURE_LEVEL -> featureLevelNumber = Math.max(featureLevelNumber, record.getSubject());
       case SKIP -> {
         Hash batchHash = Hash.fromBytes(record.body().getSkip().getBatchHash().toByteArray());
         skippedPredecessors.add(new SkippedPredecessor(record.getSubject(), batchHash));

@@ -3,6 +3,7 @@ package io.syncline.sync.control;
 import io.syncline.core.codec.Hash;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.files.SiteOwnership;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +20,7 @@ import java.util.random.RandomGenerator;
  * in {@code control.db}. No file-level copy or restore reproduces all three. A mismatch starts a
  * new incarnation, which trusts neither its own vote nor the previous one's site ids.
  */
-final class Incarnation {
+public final class Incarnation {
 
   private static final String ID_STATE_NAME = "incarnation_id";
   private static final String FINGERPRINT_STATE_NAME = "incarnation_fingerprint";
@@ -29,12 +30,12 @@ final class Incarnation {
   private Incarnation() {}
 
   /** Returns the id of this copy, and writes nothing unless it is a new one. */
-  static long readIncarnation(ControlStore store, RandomGenerator random) {
+  public static long readIncarnation(ControlStore store, RandomGenerator random) {
     return isMarkerCurrent(store) ? readId(store) : confirmIncarnation(store, random);
   }
 
   /** Returns the id of this copy, and makes every copy taken earlier detectably stale. */
-  static long confirmIncarnation(ControlStore store, RandomGenerator random) {
+  public static long confirmIncarnation(ControlStore store, RandomGenerator random) {
     Path markerFile = getMarkerFile(store);
     return store.callInTransaction(
         view -> {
@@ -42,6 +43,8 @@ final class Incarnation {
             store.writeLocalState(ID_STATE_NAME, generateToken(random));
           }
           DurableFiles.writePrivateFile(markerFile, output -> output.write(generateToken(random)));
+          // A later change of owner would alter the change time, as a copy does.
+          SiteOwnership.transferFile(markerFile);
           store.writeLocalState(FINGERPRINT_STATE_NAME, computeFingerprint(markerFile));
           return readId(store);
         });
@@ -53,12 +56,12 @@ final class Incarnation {
   }
 
   /** Returns whether a server has run on this copy, and not only on the directory it came from. */
-  static boolean hasServed(ControlStore store, RandomGenerator random) {
+  public static boolean hasServed(ControlStore store, RandomGenerator random) {
     return Arrays.equals(
         encodeLong(readIncarnation(store, random)), store.readLocalState(SERVING_STATE_NAME));
   }
 
-  static void recordServing(ControlStore store, RandomGenerator random) {
+  public static void recordServing(ControlStore store, RandomGenerator random) {
     if (!hasServed(store, random)) {
       store.writeLocalState(SERVING_STATE_NAME, encodeLong(readIncarnation(store, random)));
     }

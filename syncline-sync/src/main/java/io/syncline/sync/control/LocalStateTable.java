@@ -1,7 +1,7 @@
 package io.syncline.sync.control;
 
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 
 /** The SQL of the {@code local_state} table: named values that are not replicated. */
 final class LocalStateTable {

@@ -9,17 +9,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Encodes and parses control messages with unchecked errors. */
-final class Messages {
+public final class Messages {
   /** Starts a control frame. No protobuf message starts with it, since field 0 is invalid. */
   private static final byte FRAME_MARKER = 0;
 
   private Messages() {}
 
-  static boolean isControlFrame(byte[] frame) {
+  public static boolean isControlFrame(byte[] frame) {
     return frame[0] == FRAME_MARKER;
   }
 
-  static byte[] encodeFrame(ControlFrame message) {
+  public static byte[] encodeFrame(ControlFrame message) {
     byte[] frame = new byte[1 + message.getSerializedSize()];
     frame[0] = FRAME_MARKER;
     try {
@@ -30,11 +30,11 @@ final class Messages {
     return frame;
   }
 
-  static ControlFrame decodeFrame(byte[] frame) {
+  public static ControlFrame decodeFrame(byte[] frame) {
     return parseMessage(ControlFrame.parser(), frame, 1);
   }
 
-  static <T> T parseMessage(Parser<T> parser, byte[] encoded) {
+  public static <T> T parseMessage(Parser<T> parser, byte[] encoded) {
     return parseMessage(parser, encoded, 0);
   }
 

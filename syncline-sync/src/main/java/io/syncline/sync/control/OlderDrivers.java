@@ -1,7 +1,7 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.io.File;
 import java.io.IOException;

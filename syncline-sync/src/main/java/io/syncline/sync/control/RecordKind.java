@@ -10,7 +10,12 @@ enum RecordKind {
   REVOCATION,
   ADDRESS,
   SKIP,
-  RESIDUAL_BLOCK;
+  RESIDUAL_BLOCK,
+  FEATURE_LEVEL,
+  SUBSCRIPTION,
+  PARTITION_NAMES,
+  /** A residual block that not every site stores. */
+  PARTITION_BLOCK;
 
   /** Chain entries are totally ordered. The other records form a set that only grows. */
   boolean isChainEntry() {

@@ -2,7 +2,6 @@ package io.syncline.sync.control;
 
 import io.syncline.sync.control.ControlProto.RecordState;
 import io.syncline.sync.security.Role;
-import io.syncline.sync.security.SiteIdentity;
 import java.util.BitSet;
 
 /**
@@ -10,7 +9,7 @@ import java.util.BitSet;
  * headquarters that has lost the same ones, and serves no site whose revocation it has lost. Every
  * method blocks on the store.
  */
-final class RecordStates {
+public final class RecordStates {
   private static final String STATE_NAME = "record_state";
   private static final String REVOCATION_STATE_NAME = "may_lack_revocations";
 
@@ -18,17 +17,7 @@ final class RecordStates {
 
   private RecordStates() {}
 
-  /** Returns what this site reports to another depot. */
-  static RecordState readOwnState(ControlService service) {
-    ControlStore store = service.getStore();
-    if (store.getIdentity().role() == Role.HEADQUARTERS) {
-      return service.createGuard().isConfirmed() ? RecordState.CURRENT : RecordState.RESTORED;
-    }
-    byte[] stored = store.readLocalState(STATE_NAME);
-    return stored.length == 0 ? RecordState.CURRENT : RecordState.forNumber(stored[0]);
-  }
-
-  static void writeOwnState(ControlStore store, RecordState state) {
+  public static void writeOwnState(ControlStore store, RecordState state) {
     if (store.getIdentity().role() == Role.DEPOT) {
       store.writeLocalState(STATE_NAME, new byte[] {(byte) state.getNumber()});
     } else if (store.getIdentity().role() == Role.HEADQUARTERS) {
@@ -38,7 +27,7 @@ final class RecordStates {
         store, store.getIdentity().role().isDepot() && state != RecordState.CURRENT);
   }
 
-  static boolean mayLackRevocations(ControlStore store) {
+  public static boolean mayLackRevocations(ControlStore store) {
     byte[] stored = store.readLocalState(REVOCATION_STATE_NAME);
     return stored.length > 0 && stored[0] != 0;
   }
@@ -47,42 +36,29 @@ final class RecordStates {
    * Returns {@link #mayLackRevocations}. Headquarters first clears that state if it has the records
    * of every unrevoked depot that has announced an address.
    */
-  static boolean refreshRevocationState(ControlStore store) {
+  public static boolean refreshRevocationState(ControlStore store) {
     if (store.getIdentity().role() == Role.HEADQUARTERS && mayLackRevocations(store)) {
       BitSet answeringIds = new SiteIdSet(store, ANSWERS_STATE_NAME).readIds();
-      if (store.getView().getDepots().stream()
-          .filter(depot -> depot.identity().role() == Role.DEPOT && depot.address() != null)
-          .allMatch(depot -> answeringIds.get(depot.identity().siteId()))) {
+      if (store.getView().listServedDepotIds().stream().allMatch(answeringIds::get)) {
         writeRevocationState(store, false);
       }
     }
     return mayLackRevocations(store);
   }
 
-  static void writeRevocationState(ControlStore store, boolean mayLackRevocations) {
+  public static void writeRevocationState(ControlStore store, boolean mayLackRevocations) {
     if (mayLackRevocations != mayLackRevocations(store)) {
       store.writeLocalState(
           REVOCATION_STATE_NAME, new byte[] {(byte) (mayLackRevocations ? 1 : 0)});
     }
   }
 
-  /** Call once this site has every record that {@code peer} had. */
-  static void recordExchange(ControlService service, SiteIdentity peer, RecordState peerState) {
-    ControlStore store = service.getStore();
-    if (store.getIdentity().role() == Role.HEADQUARTERS) {
-      if (peer.role() != Role.HEADQUARTERS) {
-        service.createGuard().recordAnswer(peer.siteId(), peerState);
-      }
-      if (peer.role() == Role.DEPOT && mayLackRevocations(store)) {
-        new SiteIdSet(store, ANSWERS_STATE_NAME).addId(peer.siteId());
-        if (peerState == RecordState.CURRENT) {
-          writeRevocationState(store, false);
-        }
-      }
-    } else if (peerState == RecordState.CURRENT && readOwnState(service) != RecordState.CURRENT) {
-      writeOwnState(store, RecordState.CURRENT);
-    } else if (peer.role() == Role.HEADQUARTERS) {
-      writeRevocationState(store, false);
-    }
+  public static RecordState readStoredState(ControlStore store) {
+    byte[] stored = store.readLocalState(STATE_NAME);
+    return stored.length == 0 ? RecordState.CURRENT : RecordState.forNumber(stored[0]);
+  }
+
+  public static void addRevocationSource(ControlStore store, int siteId) {
+    new SiteIdSet(store, ANSWERS_STATE_NAME).addId(siteId);
   }
 }

@@ -1,27 +1,29 @@
 package io.syncline.sync.control;
 
 import io.syncline.core.codec.Hash;
-import io.syncline.core.migration.Publication;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import io.syncline.sync.control.ControlProto.RecordBody;
 import io.syncline.sync.security.SiteCertificate;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL of the {@code records} table. Rows are only appended, dependencies first. */
-final class RecordTable {
+public final class RecordTable {
   private static final String IN_CHAIN = "kind IN ('MIGRATION', 'MEMBERSHIP')";
   private static final String IS_CERTIFICATE =
       "kind IN ('DEVICE_CERTIFICATE', 'DEPOT_CERTIFICATE')";
 
+  private static final String IS_BLOCK = "kind IN ('RESIDUAL_BLOCK', 'PARTITION_BLOCK')";
   private static final int ENCODED_INDEX = 8;
   private static final int CHECKSUM_INDEX = 9;
 
@@ -76,7 +78,7 @@ final class RecordTable {
       record.getId(),
       record.getKind().name(),
       record.getSubject(),
-      body.hasCertificate() ? body.getCertificate().getName() : null,
+      findName(record),
       body.hasChainEntry() ? body.getChainEntry().getSchemaVersion() : null,
       position.setDigest(),
       position.authorityMillis(),
@@ -87,6 +89,14 @@ final class RecordTable {
         RowChecksum.computeChecksum(encoded, Arrays.copyOf(columns, ENCODED_INDEX));
     database.execute("INSERT INTO records VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", columns);
     return position;
+  }
+
+  /** The subject of a partition's block is the partition, so the block is found by its name. */
+  private static @Nullable String findName(ControlRecord record) {
+    if (record.getKind() == RecordKind.PARTITION_BLOCK) {
+      return Hash.compute(record.body().getResidualBlock().toByteArray()).toString();
+    }
+    return record.body().hasCertificate() ? record.body().getCertificate().getName() : null;
   }
 
   /** Returns whether {@code row}, which has every column of the table, matches its checksum. */
@@ -105,22 +115,6 @@ final class RecordTable {
     }
   }
 
-  /**
-   * Returns the length of the chain before its first migration in a later format than {@code
-   * formatVersion}.
-   */
-  int countReadableChainEntries(int formatVersion) {
-    return readMigrations(0).stream()
-        .filter(
-            record ->
-                Publication.readFormatVersion(
-                        record.body().getChainEntry().getMigration().toByteArray())
-                    > formatVersion)
-        .mapToInt(record -> record.getSubject() - 1)
-        .findFirst()
-        .orElse(Integer.MAX_VALUE);
-  }
-
   /** Returns {@code view} with all later records applied. Call it inside a transaction. */
   FleetView advanceView(FleetView view) {
     StorePosition position = readPosition();
@@ -134,7 +128,8 @@ final class RecordTable {
                 """
             sequence IN (
               SELECT sequence FROM records INDEXED BY records_by_subject
-                WHERE kind IN ('DEPOT_CERTIFICATE', 'REVOCATION', 'ADDRESS', 'SKIP')
+                WHERE kind IN ('DEPOT_CERTIFICATE', 'REVOCATION', 'ADDRESS', 'SKIP', 'FEATURE_LEVEL',
+                    'SUBSCRIPTION', 'PARTITION_NAMES')
               UNION ALL SELECT sequence FROM records
                 WHERE kind = 'DEVICE_CERTIFICATE' AND subject = ?
               UNION ALL SELECT max(sequence) FROM records INDEXED BY records_by_subject WHERE %s)
@@ -142,40 +137,64 @@ final class RecordTable {
                 IN_CHAIN),
             view.getCredentials().getIdentity().siteId(),
             sequence);
-    return new FleetView(view, records, position);
+    Map<Integer, Long> addedDigests = new HashMap<>();
+    database.forEachRow(
+        "SELECT subject, id FROM records INDEXED BY records_by_subject WHERE kind = 'DEVICE_CERTIFICATE' AND +sequence > ?",
+        row ->
+            CertificateDigests.addDigest(
+                addedDigests, row.getInt(0) / CertificateDigests.GROUP_SIZE, row.getLong(1)),
+        sequence);
+    Map<Integer, Long> blockDigests = new HashMap<>();
+    database.forEachRow(
+        "SELECT subject, id FROM records INDEXED BY records_by_subject WHERE kind = 'PARTITION_BLOCK' AND +sequence > ?",
+        row -> CertificateDigests.addDigest(blockDigests, row.getInt(0), row.getLong(1)),
+        sequence);
+    return new FleetView(
+        view, records, new CertificateDigests(addedDigests), blockDigests, position);
   }
 
-  Optional<ControlRecord> findRecord(long sequence) {
+  Map<Integer, String> readDeviceNames(int minSiteId, int maxSiteId) {
+    Map<Integer, String> namesById = new HashMap<>();
+    database.forEachRow(
+        "SELECT subject, name FROM records WHERE kind = 'DEVICE_CERTIFICATE' AND subject BETWEEN ? AND ?",
+        row -> namesById.put(row.getInt(0), row.getString(1)),
+        minSiteId,
+        maxSiteId);
+    return namesById;
+  }
+
+  public Optional<ControlRecord> findRecord(long sequence) {
     return queryRecords("sequence = ?", sequence).stream().findFirst();
   }
 
   /** Leaves out the residual blocks, which can exceed the heap. */
   List<ControlRecord> readAllRecords() {
-    return queryRecords("kind <> 'RESIDUAL_BLOCK'");
+    return queryRecords("NOT " + IS_BLOCK);
   }
 
   BitSet readBlockSequences() {
     BitSet sequences = new BitSet();
     database.forEachRow(
-        "SELECT sequence FROM records WHERE kind = 'RESIDUAL_BLOCK'",
-        row -> sequences.set(row.getInt(0)));
+        "SELECT sequence FROM records WHERE " + IS_BLOCK, row -> sequences.set(row.getInt(0)));
     return sequences;
   }
 
   Optional<byte[]> findResidualBlock(Hash blockHash) {
     return queryRecords(
-            "kind = 'RESIDUAL_BLOCK' AND subject = ?", ControlRecord.getBlockSubject(blockHash))
+            "(kind = 'RESIDUAL_BLOCK' AND subject = ?) OR name = ?",
+            ControlRecord.getBlockSubject(blockHash),
+            blockHash.toString())
         .stream()
         .map(record -> record.body().getResidualBlock().toByteArray())
         .filter(block -> Hash.compute(block).equals(blockHash))
         .findFirst();
   }
 
-  Optional<ControlRecord> findChainEntry(int position) {
+  public Optional<ControlRecord> findChainEntry(int position) {
     return queryRecords(IN_CHAIN + " AND subject = ?", position).stream().findFirst();
   }
 
-  List<Long> listChainSequences(int afterPosition) {
+  public List<Long> listChainSequences(int afterPosition) {
     return database.queryList(
         "SELECT sequence FROM records WHERE " + IN_CHAIN + " AND subject > ?",
         row -> row.getLong(0),
@@ -186,19 +205,33 @@ final class RecordTable {
     return queryRecords("kind = 'MIGRATION' AND schema_version > ?", afterVersion);
   }
 
-  /** Calls {@code consumer} with the id and the sequence of each record outside the chain. */
-  void forEachSetMember(BiConsumer<Long, Long> consumer) {
+  /**
+   * Calls {@code consumer} with the id and the sequence of each record outside the chain; with a
+   * {@code deviceId}, only of those that this device stores.
+   */
+  public void forEachSetMember(
+      OptionalInt deviceId, PartitionRecords partitions, BiConsumer<Long, Long> consumer) {
+    String condition =
+        deviceId.isEmpty()
+            ? ""
+            : Text.format(
+                " AND (kind <> 'DEVICE_CERTIFICATE' OR subject / %1$d = %2$d / %1$d) AND %3$s",
+                CertificateDigests.GROUP_SIZE,
+                deviceId.getAsInt(),
+                partitions.formatCondition(deviceId.getAsInt()));
     database.forEachRow(
-        "SELECT id, sequence FROM records INDEXED BY records_by_subject WHERE NOT " + IN_CHAIN,
+        "SELECT id, sequence FROM records INDEXED BY records_by_subject WHERE NOT "
+            + IN_CHAIN
+            + condition,
         row -> consumer.accept(row.getLong(0), row.getLong(1)));
   }
 
-  List<ControlRecord> readDepotRevocations() {
+  public List<ControlRecord> readDepotRevocations() {
     return queryRecords(
         "kind = 'REVOCATION' AND subject IN (SELECT subject FROM records WHERE kind = 'DEPOT_CERTIFICATE')");
   }
 
-  BitSet readEnrolledSiteIds() {
+  public BitSet readEnrolledSiteIds() {
     BitSet siteIds = new BitSet();
     database.forEachRow(
         "SELECT subject FROM records WHERE " + IS_CERTIFICATE, row -> siteIds.set(row.getInt(0)));
@@ -206,15 +239,15 @@ final class RecordTable {
   }
 
   /** Returns each site's newest certificate, by site id. */
-  List<SiteCertificate> listCertificates() {
+  public List<SiteCertificate> listCertificates() {
     return selectNewest(queryRecords(IS_CERTIFICATE));
   }
 
-  List<SiteCertificate> findCertificates(String name) {
-    return selectNewest(queryRecords("name = ?", name));
+  public List<SiteCertificate> findCertificates(String name) {
+    return selectNewest(queryRecords("name = ? AND kind <> 'PARTITION_BLOCK'", name));
   }
 
-  Optional<SiteCertificate> findCertificate(int siteId) {
+  public Optional<SiteCertificate> findCertificate(int siteId) {
     return selectNewest(queryRecords(IS_CERTIFICATE + " AND subject = ?", siteId)).stream()
         .findFirst();
   }

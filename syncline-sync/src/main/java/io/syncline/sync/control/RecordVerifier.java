@@ -11,7 +11,7 @@ import io.syncline.sync.security.VerifyingKey;
 import java.util.Optional;
 
 /** Decides whether a record from a peer may enter the store. */
-final class RecordVerifier {
+public final class RecordVerifier {
   private static final int MAX_ADDRESS_RECORD_BYTES = 512;
 
   private RecordVerifier() {}
@@ -52,13 +52,15 @@ final class RecordVerifier {
     }
   }
 
-  static TransportException createForkError(int position) {
+  public static TransportException createForkError(int position) {
     return new TransportException(
         Reason.UNAUTHORIZED,
         Text.format(
             "the two sites hold different publications at or before chain position %d: a restored"
                 + " headquarters published without reaching any site that had the later ones."
-                + " Restore headquarters again and let it sync before publishing",
+                + " Both keep their edits. Restore headquarters again, into a new directory, unless it has the"
+                + " branch to keep, and join the other branch's sites anew. For each directory that you"
+                + " replace, run 'syncline export OLD FILE --missing-from NEW' and apply the script",
             position));
   }
 

@@ -7,10 +7,10 @@ import io.syncline.sync.security.Signer;
 import io.syncline.sync.security.VerifyingKey;
 
 /** Signs and verifies the {@link Signed} envelope. */
-final class Signatures {
+public final class Signatures {
   private Signatures() {}
 
-  static Signed signBody(String purpose, MessageLite body, Signer signer) {
+  public static Signed signBody(String purpose, MessageLite body, Signer signer) {
     byte[] encoded = body.toByteArray();
     return Signed.newBuilder()
         .setBody(ByteString.copyFrom(encoded))
@@ -18,7 +18,7 @@ final class Signatures {
         .build();
   }
 
-  static boolean verifyBody(String purpose, Signed signed, VerifyingKey key) {
+  public static boolean verifyBody(String purpose, Signed signed, VerifyingKey key) {
     return key.verifySignature(
         purpose, signed.getBody().toByteArray(), signed.getSignature().toByteArray());
   }

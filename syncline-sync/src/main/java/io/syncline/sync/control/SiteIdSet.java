@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 /**
  * A set of site ids that is stored in {@code control.db} and not replicated. Blocks on the file.
  */
-final class SiteIdSet {
+public final class SiteIdSet {
   private final ControlStore store;
   private final String stateName;
 
@@ -15,7 +15,7 @@ final class SiteIdSet {
     this.stateName = stateName;
   }
 
-  BitSet readIds() {
+  public BitSet readIds() {
     return BitSet.valueOf(store.readLocalState(stateName));
   }
 
@@ -26,7 +26,7 @@ final class SiteIdSet {
     }
   }
 
-  void updateIds(Consumer<BitSet> update) {
+  public void updateIds(Consumer<BitSet> update) {
     store.callInTransaction(
         view -> {
           BitSet siteIds = readIds();

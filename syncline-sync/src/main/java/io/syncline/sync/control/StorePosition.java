@@ -8,7 +8,8 @@ package io.syncline.sync.control;
  * @param setDigest the XOR of the ids of the records outside the chain
  * @param authorityMillis the latest time at which the authority signed a record
  */
-record StorePosition(long sequence, long firstSequence, long setDigest, long authorityMillis) {
+public record StorePosition(
+    long sequence, long firstSequence, long setDigest, long authorityMillis) {
   static final StorePosition EMPTY = startAt(1);
 
   /** Returns the position of an empty store whose first record gets {@code firstSequence}. */

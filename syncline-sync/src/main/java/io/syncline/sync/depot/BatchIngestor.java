@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.time.Clock;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
@@ -10,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 final class BatchIngestor {
   private final LogService log;
   private final Gossip gossip;
-  private final OwnStream ownStream;
+  private final OwnStreams ownStreams;
   private final BatchChecker checker;
   private long acceptedBatchCount;
   private long acceptedEditCount;
@@ -20,8 +21,8 @@ final class BatchIngestor {
   BatchIngestor(NodeServices services, Clock clock, Gossip gossip) {
     this.gossip = gossip;
     log = services.getLog();
-    ownStream =
-        new OwnStream(
+    ownStreams =
+        new OwnStreams(
             services.getSite().getCredentials(),
             services.getEnvironment().getRandom(),
             services.getSettings());
@@ -29,8 +30,8 @@ final class BatchIngestor {
   }
 
   /** Returns the state of one connection's pushes. */
-  PushReceiver createReceiver(int authorId) {
-    return new PushReceiver(log, authorId, ownStream, checker);
+  PushReceiver createReceiver(int authorId, Subscription writablePartitions) {
+    return new PushReceiver(log, authorId, writablePartitions, ownStreams, checker);
   }
 
   /** Passes {@code push} to {@code receiver} and counts the outcome. */
@@ -53,7 +54,7 @@ final class BatchIngestor {
 
   /** A clock step can mean a machine resumed from an image, whose stream has since continued. */
   CompletableFuture<Boolean> closeStream() {
-    return log.submitUpdate(streamLog -> ownStream.closeStream());
+    return log.submitUpdate(streamLog -> ownStreams.closeStreams());
   }
 
   long getAcceptedBatchCount() {

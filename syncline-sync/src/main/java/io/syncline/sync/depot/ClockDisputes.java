@@ -6,6 +6,7 @@ import io.syncline.storage.log.RefusedDevice;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.wire.ClockContinuity;
+import io.syncline.sync.wire.ClockComparison;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ final class ClockDisputes {
   /** Each device's last refusal since another site last agreed with this depot's clock. */
   private final Map<Integer, RefusedDevice> refusalsBySiteId = new TreeMap<>();
 
+  /** Whether no other site has confirmed the clock since a refusal. */
+  private boolean hasOpenRefusal;
+
   /** What earlier processes have stored. */
   record StoredState(@Nullable ClockSample refusedSample, List<RefusedDevice> refusedDevices) {
     static StoredState readState(StreamLog log) {
@@ -52,27 +56,41 @@ final class ClockDisputes {
     this.clockMonitor = clockMonitor;
     this.gossip = gossip;
     stored.refusedDevices().forEach(device -> refusalsBySiteId.put(device.siteId(), device));
+    hasOpenRefusal = !refusalsBySiteId.isEmpty();
     previousSample = stored.refusedSample();
     refusedSample = previousSample;
   }
 
   /** {@code offsetMillis} is the device's time minus the depot's. */
   void recordRefusal(int siteId, long offsetMillis, ClockContinuity continuity) {
+    hasOpenRefusal |= !clockMonitor.isVerifiedByNeighbor();
+    if (offsetMillis < 0) {
+      return; // A slow clock's refusal needs no dispute: it counts only once it is confirmed.
+    }
     ClockSample now = ClockSample.read(services.getClock());
     storeSample(new ClockSample(now.wallMillis() + offsetMillis, now.uptime()));
     boolean hasSecondDevice = false;
     if (continuity != ClockContinuity.STEPPED) {
       RefusedDevice device = new RefusedDevice(siteId, now.wallMillis(), offsetMillis);
       hasSecondDevice =
-          refusalsBySiteId.values().stream().anyMatch(earlier -> confirmsOffset(earlier, device));
+          refusalsBySiteId.values().stream()
+              .anyMatch(earlier -> confirmsOffset(earlier, device, now));
       refusalsBySiteId.put(siteId, device);
       Depot.runInBackground(services.getLog().submitUpdate(log -> log.recordRefusedDevice(device)));
     }
     publishDisputes(hasSecondDevice && !clockMonitor.isVerifiedByNeighbor());
   }
 
-  /** Call it when another site agrees with this depot's clock. */
-  void clearRefusedDevices() {
+  /**
+   * Call it when another site agrees with this depot's clock. The published reading shows a refused
+   * device that the clock was right at its refusal.
+   */
+  void upholdRefusals() {
+    if (hasOpenRefusal && clockMonitor.isConfirmed()) {
+      hasOpenRefusal = false;
+      Depot.runInBackground(
+          gossip.publishConfirmedClock(ClockComparison.encodeReading(services.getClock())));
+    }
     if (!refusalsBySiteId.isEmpty()) {
       refusalsBySiteId.clear();
       Depot.runInBackground(services.getLog().submitUpdate(StreamLog::clearRefusedDevices));
@@ -86,7 +104,7 @@ final class ClockDisputes {
 
   private void publishDisputes(boolean hasSecondDevice) {
     if (clockMonitor.isVerifiedByNeighbor()) {
-      clearRefusedDevices();
+      upholdRefusals();
     }
     ClockSample sample = refusedSample;
     if (sample == null) {
@@ -108,12 +126,19 @@ final class ClockDisputes {
   }
 
   /**
-   * Returns whether two devices have one offset. A decrease does not count as slewing of this
-   * depot's clock, because two fast devices with unrelated errors cause it too.
+   * Returns whether two devices can have one time. A depot without trusted time allows for slewing
+   * of its own clock since it booted.
    */
-  private static boolean confirmsOffset(RefusedDevice earlier, RefusedDevice later) {
+  private boolean confirmsOffset(RefusedDevice earlier, RefusedDevice later, ClockSample now) {
+    long decreaseMillis = earlier.offsetMillis() - later.offsetMillis();
+    long elapsedMillis = later.wallMillis() - earlier.wallMillis();
+    boolean canHaveSlewed =
+        clockMonitor.getContinuity() != ClockContinuity.STEADY
+            && decreaseMillis > 0
+            && elapsedMillis <= now.uptime().millis()
+            && ClockSample.canSlew(decreaseMillis, elapsedMillis);
     return earlier.siteId() != later.siteId()
-        && Math.abs(earlier.offsetMillis() - later.offsetMillis()) <= Clock.MAX_SKEW_MILLIS;
+        && (canHaveSlewed || Math.abs(decreaseMillis) <= Clock.MAX_SKEW_MILLIS);
   }
 
   /** Returns whether this depot's clock has had the time of {@code refused} since a restart. */

@@ -2,85 +2,65 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
+import io.syncline.core.clock.FleetStep;
 import io.syncline.core.time.Clock;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.sync.depot.PeerClocks.Agreement;
+import io.syncline.sync.depot.PeerClocks.Disagreement;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Site;
 import io.syncline.sync.wire.ClockComparison;
+import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ClockStepDetector;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges this depot's clock by its uptime and by the clocks of the sites that it reaches.
+ * Tracks whether this depot has <em>trusted time</em>, without which it accepts no edit.
  *
- * <p>The clock is <em>verified</em> from when a majority of depots, this one included, agrees with
- * it until it steps or is outvoted. It is <em>outvoted</em> while more peers agree with each other
- * on another time. Only a verified clock is evidence for restamping, and an outvoted depot does not
- * serve. A depot that is neither accepts pushes while its clock is <em>plausible</em>.
- *
- * <p>A clock that has stepped since its own last check has no vote, so that sites which take one
- * wrong time from a common source do not confirm each other. Machines can also boot with one wrong
- * time, so clocks that no uptime connects to a confirmed time need a quorum.
+ * <p>Trusted time begins at a {@link TimeAuthority}, or with an operator's confirmation. It passes
+ * to each depot whose clock agrees with a site that has it, and lasts while the uptime shows no
+ * step. Such a clock is {@code STEADY}. A depot is <em>contradicted</em>, and does not serve, while
+ * more depots with trusted time disagree with it than agree.
  */
 final class ClockMonitor {
-  /** Longer than the longest delay between two attempts to reach a neighbor. */
-  private static final int DISAGREEMENT_LIFETIME_HEARTBEAT_COUNT = 30;
-
-  private static final long MAX_UNVERIFIED_MILLIS = Duration.ofDays(35).toMillis();
-
-  /** The weight of one steady clock, or of two whose machines have restarted. */
-  private static final int SUFFICIENT_WEIGHT = 2;
-
-  /** This many other sites that have rebooted form a quorum with a rebooted depot. */
-  private static final int REBOOTED_QUORUM_COUNT = 3;
-
-  private static final int MAX_CONFIRMING_PEER_COUNT = 32;
+  private static final long MAX_PLAUSIBLE_OUTAGE_MILLIS = Duration.ofDays(35).toMillis();
 
   private final Clock clock;
+  private final Role role;
   private final AgreedClock agreedClock;
-  private final Map<Integer, Disagreement> disagreements = new TreeMap<>();
-  private final Map<Integer, Disagreement> deviceDisagreements = new TreeMap<>();
-  private final Map<Integer, Integer> weightsByConfirmingPeer = new TreeMap<>();
 
-  /** The other sites whose clocks agree. */
-  private final Map<Integer, ClockContinuity> continuitiesBySite = new TreeMap<>();
-
-  private Set<Integer> otherDepotIds = Set.of();
-  private ClockStepDetector stepsSinceReset;
-
-  /** The last check that another site took part in, or else the start of this process. */
+  /** The last reading with trusted time, or else the start of this process. */
   private ClockEvent reference;
 
   private long agreementMillis;
-  private long heartbeatCount;
-  private boolean isVerified;
-  private boolean isOnlyDepot;
-  private boolean hasConfirmingDevice;
-  private boolean hasAgreeingNeighbor;
-  private boolean hasEveryDepotConfirmed;
-
-  /** False if {@link #reference} can be a check that an only depot made of itself. */
-  private boolean isReferenceConfirmed;
-
-  private @Nullable Disagreement majority;
-
-  /** A site with another time. The offset is this depot's time minus that site's. */
-  record Disagreement(long offsetMillis, boolean isPeerVerified, int weight, long heartbeatCount) {}
+  private Period period;
 
   /**
    * What earlier processes have stored.
    *
    * @param agreementMillis when the clock last agreed with the peers, or 0
-   * @param isConfirmed whether the uptime connects the clock to a time that another site confirmed
+   * @param trustedCheck the last check against trusted time
    */
-  record StoredState(long agreementMillis, @Nullable ClockEvent lastCheck, boolean isConfirmed) {}
+  record StoredState(long agreementMillis, @Nullable ClockEvent trustedCheck) {
+    /** As the only depot, headquarters can have passed {@code lastCheck} against its own clock. */
+    static StoredState readState(StreamLog log, Site site, @Nullable ClockEvent lastCheck) {
+      ClockEvent check = lastCheck;
+      if (check != null
+          && site.getIdentity().role() == Role.HEADQUARTERS
+          && !ConfirmedClockRecords.isConfirmed(
+              log, site.getIdentity().siteId(), ClockSample.read(site.getClock()))) {
+        check = new ClockEvent(0, ClockEvent.Kind.READING, check.sample(), check.offsetMillis());
+      }
+      return new StoredState(log.getClockAgreementMillis(), check);
+    }
+  }
 
   /**
    * The state of the links to other depots.
@@ -97,14 +77,41 @@ final class ClockMonitor {
       boolean hasFailure,
       Set<Integer> otherDepotIds) {}
 
-  ClockMonitor(Clock clock, StoredState stored) {
+  /** What is known about the clock since its last step. */
+  private static final class Period {
+    final ClockStepDetector steps;
+    final PeerClocks peers = new PeerClocks();
+    final TimeAuthority authority;
+    boolean hasAgreeingClient;
+    boolean hasAgreeingNeighbor;
+
+    /** Whether a device had the new time as trusted time before this depot. */
+    boolean isCorrectedByDevice;
+
+    /** Whether only rebooted devices have witnessed the time of this isolated depot. */
+    boolean hasOnlyDeviceWitnesses;
+
+    /** The uptime since which devices with trusted time outweigh those witnesses. */
+    long outweighedUptimeMillis = Long.MAX_VALUE;
+
+    boolean isTrusted;
+    boolean isVerified;
+    @Nullable ClockSkewException contradiction;
+
+    Period(Clock clock, Role role) {
+      steps = new ClockStepDetector(clock);
+      authority = new TimeAuthority(clock, role, peers);
+    }
+  }
+
+  ClockMonitor(Clock clock, Role role, StoredState stored) {
     this.clock = clock;
+    this.role = role;
     agreedClock = new AgreedClock(clock);
     agreementMillis = stored.agreementMillis();
-    isReferenceConfirmed = stored.isConfirmed();
-    stepsSinceReset = new ClockStepDetector(clock);
+    period = new Period(clock, role);
     ClockSample start = ClockSample.read(clock);
-    ClockEvent check = stored.lastCheck();
+    ClockEvent check = stored.trustedCheck();
     reference =
         check != null && check.predictOffset(start).isPresent()
             ? check
@@ -112,142 +119,159 @@ final class ClockMonitor {
     followUptime();
   }
 
-  void recordDisagreement(
-      int depotId, long offsetMillis, boolean isPeerVerified, ClockContinuity continuity) {
-    weightsByConfirmingPeer.remove(depotId);
-    continuitiesBySite.remove(depotId);
-    disagreements.put(
-        depotId,
-        new Disagreement(offsetMillis, isPeerVerified, getWeight(continuity), heartbeatCount));
+  void recordRefusingDepot(int depotId, Role peerRole, ClockSkewException refusal) {
+    period.peers.recordRefusingDepot(depotId, peerRole, refusal);
   }
 
-  void recordDeviceDisagreement(int siteId, long offsetMillis, ClockContinuity continuity) {
-    if (deviceDisagreements.size() < MAX_CONFIRMING_PEER_COUNT) {
-      deviceDisagreements.put(
-          siteId, new Disagreement(offsetMillis, false, getWeight(continuity), heartbeatCount));
-    }
+  /** Takes this depot's time minus the device's, and the device's sleep since its last check. */
+  void recordRefusedDevice(
+      int siteId, long offsetMillis, ClockContinuity continuity, long sleepMillis) {
+    period.peers.recordRefusedDevice(siteId, offsetMillis, continuity, sleepMillis);
   }
 
   /** Notes another site whose clock agrees. */
-  void recordConfirmingPeer(int siteId, Role role, ClockContinuity continuity) {
-    continuitiesBySite.put(siteId, continuity);
-    recordAgreeingProcess(siteId, role, continuity);
+  void recordAgreeingSite(int siteId, Role peerRole, ClockContinuity continuity) {
+    period.isCorrectedByDevice |=
+        !peerRole.isDepot() && continuity == ClockContinuity.STEADY && hasLeftReference();
+    period.peers.recordAgreement(new Agreement(siteId, peerRole, continuity));
   }
 
-  /** Notes a process whose clock agrees. One of this site counts toward no quorum. */
-  void recordAgreeingProcess(int siteId, Role role, ClockContinuity continuity) {
-    disagreements.remove(siteId);
-    deviceDisagreements.remove(siteId);
-    hasConfirmingDevice |= !role.isDepot();
-    boolean isSufficient = role.isDepot() && getContinuity() != ClockContinuity.STEPPED;
-    if (role.isDepot()
-        || sumConfirmingPeerWeights() < MAX_CONFIRMING_PEER_COUNT * SUFFICIENT_WEIGHT) {
-      weightsByConfirmingPeer.put(
-          siteId, getWeight(continuity) * (isSufficient ? SUFFICIENT_WEIGHT : 1));
+  /** Notes a device or a command whose clock agrees. It can run on this depot's own directory. */
+  void recordAgreeingClient() {
+    period.hasAgreeingClient = true;
+  }
+
+  /** Takes trusted time from an operator's confirmation, if the clock still agrees with it. */
+  void recordTrustedCheck(ClockEvent check) {
+    if (ClockComparison.classifyContinuity(check, clock) == ClockContinuity.STEADY) {
+      period.hasOnlyDeviceWitnesses &=
+          classifyContinuity() == ClockContinuity.STEADY
+              && check.sample().uptime().millis() <= period.outweighedUptimeMillis;
+      reference = check;
     }
   }
 
   void runHeartbeat() {
-    heartbeatCount++;
-    disagreements
-        .values()
-        .removeIf(
-            item -> heartbeatCount - item.heartbeatCount() > DISAGREEMENT_LIFETIME_HEARTBEAT_COUNT);
+    period.peers.runHeartbeat();
   }
 
   /** Forgets every comparison if the clock has stepped, and returns whether it has. */
   boolean resetIfStepped() {
-    if (!stepsSinceReset.hasStepped()) {
+    if (!period.steps.hasStepped()) {
       return false;
     }
-    stepsSinceReset = new ClockStepDetector(clock);
-    disagreements.clear();
-    deviceDisagreements.clear();
-    weightsByConfirmingPeer.clear();
-    continuitiesBySite.clear();
-    hasConfirmingDevice = false;
-    hasEveryDepotConfirmed = false;
-    heartbeatCount = 0;
-    isVerified = false;
-    majority = null;
+    period = new Period(clock, role);
     followUptime();
     return true;
   }
 
   void updateClockState(Neighbors neighbors) {
-    isOnlyDepot = neighbors.isOnlyDepot();
-    otherDepotIds = neighbors.otherDepotIds();
-    if (isOnlyDepot && !isReferenceConfirmed) {
-      reference =
-          new ClockEvent(0, ClockEvent.Kind.READING, reference.sample(), reference.offsetMillis());
-    }
-    hasEveryDepotConfirmed =
-        !neighbors.otherDepotIds().isEmpty()
-            && weightsByConfirmingPeer.keySet().containsAll(neighbors.otherDepotIds());
-    List<Disagreement> group = findLargestGroup(disagreements.values());
-    Optional<Disagreement> verifiedPeer =
-        group.stream().filter(Disagreement::isPeerVerified).findFirst();
-    long ownVoteCount =
-        1
-            + neighbors.leadsByDepot().keySet().stream()
-                .filter(depotId -> weightsByConfirmingPeer.getOrDefault(depotId, 0) > 0)
-                .count();
-    hasAgreeingNeighbor = ownVoteCount > 1;
-    boolean losesTie = group.size() == ownVoteCount && !isVerified && verifiedPeer.isPresent();
-    majority = group.size() > ownVoteCount || losesTie ? verifiedPeer.orElse(group.get(0)) : null;
-    boolean isCompared = !neighbors.leadsByDepot().isEmpty() && neighbors.isComplete();
-
-    boolean isConfirmed =
-        isOnlyDepot
-            ? isSupportedAsOnlyDepot()
-            : isCompared
-                && ownVoteCount > group.size()
-                && (isVerified || isSupported() || (!neighbors.hasFailure() && isStepUnopposed()));
-    isVerified = majority == null && (isConfirmed || (isVerified && !isOnlyDepot));
-    if (isVerified && isConfirmed && !stepsSinceReset.hasStepped()) {
-      agreedClock.adoptMedian(neighbors.leadsByDepot().values());
-      recordAgreement();
+    PeerClocks peers = period.peers;
+    Predicate<Agreement> isConnected = peer -> neighbors.leadsByDepot().containsKey(peer.siteId());
+    boolean isSteady =
+        classifyContinuity() == ClockContinuity.STEADY
+            || peers.countAgreements(Agreement::isSteady) > 0;
+    List<Disagreement> opponents = peers.findOpposingDepots(Disagreement::isSteady);
+    boolean isContradicted =
+        opponents.size()
+            > (isSteady ? 1 : 0) + peers.countAgreements(isConnected.and(Agreement::isSteady));
+    period.contradiction = isContradicted ? opponents.get(0).refusal() : null;
+    period.hasAgreeingNeighbor = peers.countAgreements(isConnected.and(Agreement::isWitness)) > 0;
+    period.isTrusted =
+        !updateDeviceWitnesses(neighbors, isSteady)
+            && !isContradicted
+            && (isSteady
+                || period.authority.establishesTime(
+                    neighbors,
+                    neighbors.isOnlyDepot() ? !hasLeftReference() : isPlausible(),
+                    period.hasAgreeingClient));
+    boolean isCompared =
+        neighbors.isOnlyDepot() || (!neighbors.leadsByDepot().isEmpty() && neighbors.isComplete());
+    period.isVerified = period.isTrusted && (period.isVerified || isCompared);
+    if (isTrusted() && (isCompared || classifyContinuity() != ClockContinuity.STEADY)) {
+      recordAgreement(neighbors);
     }
   }
 
+  /** Returns whether only rebooted devices witness the time, and steady devices outweigh them. */
+  private boolean updateDeviceWitnesses(Neighbors neighbors, boolean isSteady) {
+    period.hasOnlyDeviceWitnesses =
+        (period.hasOnlyDeviceWitnesses || !isSteady)
+            && !neighbors.isOnlyDepot()
+            && period.peers.hasAgreement()
+            && period.peers.countAgreements(peer -> peer.role().isDepot()) == 0;
+    boolean isOutweighed = period.hasOnlyDeviceWitnesses && period.peers.isOutweighedByDevices();
+    period.outweighedUptimeMillis =
+        isOutweighed
+            ? Math.min(period.outweighedUptimeMillis, clock.getUptime().millis())
+            : Long.MAX_VALUE;
+    return isOutweighed;
+  }
+
+  /** Returns whether the depot may accept edits. */
+  boolean isTrusted() {
+    return period.isTrusted && !period.steps.hasStepped();
+  }
+
+  /**
+   * Returns whether the clock is trusted, and was compared with the neighbors, if there are any.
+   */
   boolean isVerified() {
-    return isVerified && !stepsSinceReset.hasStepped();
+    return period.isVerified && isTrusted();
   }
 
   boolean isVerifiedByNeighbor() {
-    return hasAgreeingNeighbor && isVerified();
+    return period.hasAgreeingNeighbor && isVerified();
+  }
+
+  /**
+   * Returns whether the depot may seal its own edits. A paused machine keeps its trusted time and
+   * is slow, so another site must have checked the clock too.
+   */
+  boolean isChecked() {
+    return isVerified()
+        || (isTrusted()
+            && (period.hasAgreeingClient || period.peers.hasAgreement())
+            && period.peers.findOpposingDepots(Disagreement::isWitness).isEmpty());
   }
 
   /** Returns whether the clock is checked, and another site agrees with it. */
   boolean isConfirmed() {
-    return !continuitiesBySite.isEmpty() && isChecked();
+    return period.peers.hasAgreement() && isChecked();
   }
 
-  /**
-   * Returns whether the clock is verified, continues a time that another site confirmed, and has
-   * more agreeing sites than any group of disagreeing devices with {@link #SUFFICIENT_WEIGHT}.
-   */
+  /** Returns whether the clock is trusted and steady, and more sites agree than oppose. */
   boolean allowsRetention() {
-    return isVerified()
+    int opposingCount = period.peers.countOpposingDevices();
+    return isTrusted()
         && getContinuity() == ClockContinuity.STEADY
-        && (sumOpposingWeights() < SUFFICIENT_WEIGHT
-            || continuitiesBySite.size() > findLargestGroup(deviceDisagreements.values()).size());
+        && (opposingCount == 0 || period.peers.countAgreements(peer -> true) > opposingCount);
   }
 
-  /**
-   * Returns whether more than one rebooted device contradicts the clock, while no connected depot
-   * verifies it. Its own uptime and {@link #agreementMillis} can contradict it too.
-   */
+  /** Returns whether there is evidence against the clock, and no connected depot agrees with it. */
   boolean isDisputed() {
     return !isVerifiedByNeighbor()
-        && (getOwnWeight() == 0
-            || !findLargestGroup(disagreements.values()).isEmpty()
-            || sumOpposingWeights() >= SUFFICIENT_WEIGHT);
+        && (!isPlausible()
+            || !period.peers.findOpposingDepots(Disagreement::isWitness).isEmpty()
+            || period.peers.hasDisputingDevice());
   }
 
-  /** Returns a member of the majority that outvotes this depot, or null if there is none. */
-  @Nullable Disagreement getMajority() {
-    return majority;
+  /** Returns whether the depot still lacks trusted time after it has tried every neighbor. */
+  boolean needsOperator() {
+    return !period.isTrusted && period.contradiction == null && period.peers.hasRetriedNeighbors();
+  }
+
+  /** Returns the refusal by one of the depots that contradict this one, or null if none do. */
+  @Nullable ClockSkewException getContradiction() {
+    return period.contradiction;
+  }
+
+  /** Returns a query, for any thread, of the last step that all depots have made. */
+  Function<StreamLog, FleetStep> createFleetStepQuery(int depotId) {
+    Set<Integer> steadyDepotIds = Set.copyOf(period.peers.getSteadyDepotIds());
+    return period.isCorrectedByDevice
+        ? log -> FleetStep.NONE
+        : log -> FleetStepDetector.findStep(log, depotId, clock, steadyDepotIds);
   }
 
   long getAgreementMillis() {
@@ -259,109 +283,40 @@ final class ClockMonitor {
   }
 
   ClockStepDetector getStepDetector() {
-    return stepsSinceReset;
+    return period.steps;
   }
 
+  /** Returns what this depot tells its peers. While contradicted, it passes no trusted time on. */
   ClockContinuity getContinuity() {
+    return period.contradiction != null ? ClockContinuity.STEPPED : classifyContinuity();
+  }
+
+  private ClockContinuity classifyContinuity() {
     return ClockComparison.classifyContinuity(reference, clock);
   }
 
-  /**
-   * Returns whether the clock is verified, or has enough witnesses for new batches. A depot that
-   * waits for a snapshot is a witness, but cannot connect to verify the clock.
-   */
-  boolean isWithinBounds() {
-    return isVerified()
-        || (majority == null && (isSupported() || (hasEveryDepotConfirmed && isStepUnopposed())));
+  private boolean hasLeftReference() {
+    return classifyContinuity() == ClockContinuity.STEPPED;
   }
 
-  /** Returns whether another site has checked the clock, so the depot may seal its own edits. */
-  boolean isChecked() {
-    return isVerified()
-        || (!weightsByConfirmingPeer.isEmpty() && disagreements.isEmpty() && isWithinBounds());
+  /** After a reboot, only a time near the last agreed one is plausible. */
+  private boolean isPlausible() {
+    long outageMillis = clock.getEpochMillis() - agreementMillis;
+    return switch (classifyContinuity()) {
+      case STEADY -> true;
+      case STEPPED -> false;
+      case UNMEASURED, UNRECOGNIZED ->
+          agreementMillis == 0
+              || (outageMillis >= -Clock.MAX_SKEW_MILLIS
+                  && outageMillis <= MAX_PLAUSIBLE_OUTAGE_MILLIS);
+    };
   }
 
-  private boolean isSupported() {
-    int ownWeight = getOwnWeight();
-    int weight = ownWeight + sumConfirmingPeerWeights();
-    return ownWeight >= SUFFICIENT_WEIGHT
-        || (weight >= SUFFICIENT_WEIGHT && weight > sumOpposingWeights() && hasQuorum());
-  }
-
-  /** A quorum is one steady clock, several rebooted ones, or a majority of the depots. */
-  private boolean hasQuorum() {
-    return continuitiesBySite.containsValue(ClockContinuity.STEADY)
-        || Collections.frequency(continuitiesBySite.values(), ClockContinuity.UNMEASURED)
-            >= REBOOTED_QUORUM_COUNT
-        || hasDepotQuorum();
-  }
-
-  private boolean hasDepotQuorum() {
-    List<Integer> absentIds =
-        otherDepotIds.stream().filter(depotId -> !continuitiesBySite.containsKey(depotId)).toList();
-    return 2 * absentIds.size() <= otherDepotIds.size()
-        && absentIds.stream().allMatch(this::canOverruleDepot);
-  }
-
-  /**
-   * A majority never overrules a steady clock. If its own time is far from {@link
-   * #agreementMillis}, it also overrules neither an unreachable depot nor a plausible earlier time.
-   */
-  private boolean canOverruleDepot(int depotId) {
-    Disagreement other = disagreements.get(depotId);
-    boolean isOwnTimePlausible = getOwnWeight() > 0;
-    if (other == null) {
-      return isOwnTimePlausible;
-    }
-    return other.weight() < SUFFICIENT_WEIGHT
-        && (isOwnTimePlausible
-            || other.weight() == 0
-            || other.offsetMillis() < 0
-            || clock.getEpochMillis() - other.offsetMillis()
-                < agreementMillis - Clock.MAX_SKEW_MILLIS);
-  }
-
-  /** If every depot has stepped alike, the new time holds once a device shares it or it lasts. */
-  private boolean isStepUnopposed() {
-    return sumOpposingWeights() == 0
-        && (hasConfirmingDevice || heartbeatCount > DISAGREEMENT_LIFETIME_HEARTBEAT_COUNT);
-  }
-
-  /** No other depot can ever confirm the clock, so any agreeing site does unless others oppose. */
-  private boolean isSupportedAsOnlyDepot() {
-    if (isVerified && deviceDisagreements.isEmpty()) {
-      return true;
-    }
-    int ownWeight = getWeight(getContinuity());
-    return isSupported()
-        || ((ownWeight > 0 || !weightsByConfirmingPeer.isEmpty())
-            && ownWeight + sumConfirmingPeerWeights() >= sumOpposingWeights());
-  }
-
-  /** After a restart of the machine, only a time near the last agreed one counts. */
-  private int getOwnWeight() {
-    ClockContinuity continuity = getContinuity();
-    long elapsedMillis = clock.getEpochMillis() - agreementMillis;
-    boolean isNear =
-        agreementMillis == 0
-            || (elapsedMillis >= -Clock.MAX_SKEW_MILLIS && elapsedMillis <= MAX_UNVERIFIED_MILLIS);
-    return continuity == ClockContinuity.STEADY || isNear ? getWeight(continuity) : 0;
-  }
-
-  private int sumConfirmingPeerWeights() {
-    return weightsByConfirmingPeer.values().stream().mapToInt(Integer::intValue).sum();
-  }
-
-  private int sumOpposingWeights() {
-    return findLargestGroup(deviceDisagreements.values()).stream()
-        .mapToInt(Disagreement::weight)
-        .sum();
-  }
-
-  private void recordAgreement() {
+  /** An only depot's trust in itself lasts only once another site agrees. */
+  private void recordAgreement(Neighbors neighbors) {
+    agreedClock.adoptMedian(neighbors.leadsByDepot().values());
     agreementMillis = clock.getEpochMillis();
-    if (!continuitiesBySite.isEmpty()) {
-      isReferenceConfirmed = true;
+    if (period.peers.hasAgreement()) {
       reference =
           new ClockEvent(
               0, ClockEvent.Kind.ACCEPTANCE, ClockSample.read(clock), agreedClock.getLeadMillis());
@@ -371,30 +326,5 @@ final class ClockMonitor {
   /** Until the peers answer, the agreed time continues by the uptime. */
   private void followUptime() {
     agreedClock.setLeadMillis(reference.predictOffset(ClockSample.read(clock)).orElse(0));
-  }
-
-  private static int getWeight(ClockContinuity continuity) {
-    return switch (continuity) {
-      case STEADY -> SUFFICIENT_WEIGHT;
-      case STEPPED -> 0;
-      case UNMEASURED, UNRECOGNIZED -> 1;
-    };
-  }
-
-  /** Returns the most sites with a vote that agree with each other. */
-  private static List<Disagreement> findLargestGroup(Collection<Disagreement> candidates) {
-    List<Disagreement> largest = List.of();
-    for (Disagreement center : candidates) {
-      List<Disagreement> group =
-          candidates.stream()
-              .filter(item -> item.weight() > 0)
-              .filter(
-                  item ->
-                      Math.abs(item.offsetMillis() - center.offsetMillis())
-                          <= Clock.MAX_SKEW_MILLIS)
-              .toList();
-      largest = group.size() > largest.size() ? group : largest;
-    }
-    return largest;
   }
 }

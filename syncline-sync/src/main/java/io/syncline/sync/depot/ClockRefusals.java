@@ -40,7 +40,7 @@ final class ClockRefusals {
     }
   }
 
-  /** Call it when the clock that judged the waiting refusals has stepped or is outvoted. */
+  /** Call it when the clock that judged the waiting refusals has stepped or is contradicted. */
   void discardRefusals() {
     recordsBySiteId.clear();
   }

@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.log.StreamLog;
@@ -10,14 +11,17 @@ import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.wire.ClockComparison;
 import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
- * Keeps, as a site record, the readings of each depot's clock that another site has confirmed, and
- * the boots that {@link ClockDisputes} names. With them any depot can tell a device whether an
- * earlier refusal came from a right clock.
+ * Keeps, as a site record, the readings of each depot's clock that another site or an operator has
+ * confirmed, and the boots that {@link ClockDisputes} names. With them any depot can tell a device
+ * whether an earlier refusal came from a right clock.
  */
 public final class ConfirmedClockRecords {
   private static final int MAX_READING_COUNT = 64;
@@ -45,10 +49,53 @@ public final class ConfirmedClockRecords {
    * Returns whether the uptime connects {@code sample} to a confirmed reading of {@code depotId}.
    */
   static boolean isConfirmed(StreamLog log, int depotId, ClockSample sample) {
-    return readRecord(log, depotId).getConfirmedClocks().getReadingsList().stream()
-        .flatMapToLong(
-            reading -> ClockComparison.decodeReading(reading).measureStep(sample).stream())
+    return listSamples(log, depotId).stream()
+        .flatMapToLong(confirmed -> confirmed.measureStep(sample).stream())
         .anyMatch(stepMillis -> Math.abs(stepMillis) <= Clock.MAX_SKEW_MILLIS);
+  }
+
+  /** Returns the last confirmed reading of {@code depotId}, as a passed check. */
+  static Optional<ClockEvent> findLastConfirmation(StreamLog log, int depotId) {
+    return listSamples(log, depotId).stream()
+        .reduce((earlier, later) -> later)
+        .map(sample -> new ClockEvent(0, ClockEvent.Kind.ACCEPTANCE, sample, 0));
+  }
+
+  /** Returns the confirmed readings of {@code depotId}, oldest first. */
+  static List<ClockSample> listSamples(StreamLog log, int depotId) {
+    return readRecord(log, depotId).getConfirmedClocks().getReadingsList().stream()
+        .map(ClockComparison::decodeReading)
+        .toList();
+  }
+
+  /**
+   * Gives the depot {@code site} trusted time, and returns its clock's reading. Fails if that
+   * differs from {@code expectedTime} by over five minutes. Blocks.
+   */
+  public static Instant confirmClock(Site site, Instant expectedTime) {
+    ClockReading reading = ClockComparison.encodeReading(site.getClock());
+    Instant time = Instant.ofEpochMilli(reading.getWallMillis());
+    if (Duration.between(expectedTime, time)
+            .abs()
+            .compareTo(Duration.ofMillis(Clock.MAX_SKEW_MILLIS))
+        > 0) {
+      throw new SynclineException(
+          "the clock reads "
+              + time
+              + ", which differs from "
+              + expectedTime
+              + " by over 5 minutes; correct it and try again");
+    }
+    int siteId = site.getIdentity().siteId();
+    SiteRecord.Builder update =
+        SiteRecord.newBuilder()
+            .setSiteId(siteId)
+            .setDepotId(siteId)
+            .setEpochMillis(reading.getWallMillis());
+    try (StreamLog log = site.openLog()) {
+      log.callInTransaction(() -> updateRecord(log, update, clocks -> addReading(clocks, reading)));
+    }
+    return time;
   }
 
   /**
@@ -60,32 +107,33 @@ public final class ConfirmedClockRecords {
         || !Files.exists(site.getLogFile())) {
       return;
     }
-    List<ClockReading> readings;
+    long stepMillis;
     try (StreamLog log = site.openLog()) {
-      readings =
-          readRecord(log, site.getIdentity().siteId()).getConfirmedClocks().getReadingsList();
+      stepMillis =
+          findLastConfirmation(log, site.getIdentity().siteId())
+              .map(check -> check.predictOffset(ClockSample.read(site.getClock())).orElse(0))
+              .orElse(0L);
     }
-    long stepMillis =
-        readings.isEmpty()
-            ? 0
-            : ClockComparison.decodeReading(readings.get(readings.size() - 1))
-                .measureStep(ClockSample.read(site.getClock()))
-                .orElse(0);
     if (stepMillis > Clock.MAX_SKEW_MILLIS) {
       throw new SynclineException(
           "the clock has stepped forward by "
               + ClockComparison.formatOffset(stepMillis)
-              + " since another site confirmed it; correct it, or run 'syncline serve' and sync a device with it, and try again");
+              + " since another site confirmed it; correct it, or if it is right run 'syncline confirm-clock', and try again");
     }
   }
 
-  /** Returns {@code clocks} with {@code reading} appended, unless it continues the last one. */
+  /**
+   * Returns {@code clocks} with {@code reading} appended. Of readings without a step between them,
+   * the first and the last stay.
+   */
   static ConfirmedClocks addReading(ConfirmedClocks clocks, ClockReading reading) {
     List<ClockReading> readings = clocks.getReadingsList();
-    if (!readings.isEmpty()
-        && ClockComparison.decodeReading(readings.get(readings.size() - 1))
-            .isContinuedBy(ClockComparison.decodeReading(reading))) {
-      return clocks;
+    int count = readings.size();
+    ClockSample sample = ClockComparison.decodeReading(reading);
+    if (count >= 2
+        && readings.subList(count - 2, count).stream()
+            .allMatch(earlier -> ClockComparison.decodeReading(earlier).isContinuedBy(sample))) {
+      readings = readings.subList(0, count - 1);
     }
     return clocks.toBuilder()
         .clearReadings()
@@ -131,7 +179,9 @@ public final class ConfirmedClockRecords {
   }
 
   private static SiteRecord readRecord(StreamLog log, int depotId) {
-    return FleetStatus.readRecords(log, SiteRecord.BodyCase.CONFIRMED_CLOCKS)
-        .getOrDefault(depotId, SiteRecord.getDefaultInstance());
+    return log.getSiteRecords()
+        .findRecord(SiteRecord.CONFIRMED_CLOCKS_FIELD_NUMBER, depotId)
+        .flatMap(FleetStatus::parseRecord)
+        .orElse(SiteRecord.getDefaultInstance());
   }
 }

@@ -1,10 +1,12 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.util.Release;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.report.SyncProblem;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
@@ -26,13 +28,16 @@ import io.syncline.sync.snapshot.SnapshotServer;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.VectorCodec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +56,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final ClockRefusals clockRefusals;
   private final BatchIngestor ingestor;
   private final LocalWriter localWriter;
+  private final CorrectionTask correctionTask;
   private final GapRecovery gapRecovery;
   private final Readiness readiness;
   private final Retention retention;
@@ -58,6 +64,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final LiveForwarder liveForwarder;
   private final PublicationRecovery publicationRecovery;
   private final DepotComparisons comparisons;
+  private final FeatureLevelRaiser featureLevelRaiser;
   private final StatsCollector statistics;
   private final StatusSchedule statusSchedule;
   private final SnapshotServer snapshotServer;
@@ -71,8 +78,9 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final Set<Integer> olderDeviceIds = new HashSet<>();
   private final Throttle statsPublisher;
   private volatile DepotStats stats;
-  private @Nullable CompactVector replicatedVector;
-  private @Nullable CompletableFuture<DigestReply> digest;
+  private final Map<Subscription, CompletableFuture<DigestReply>> digests = new HashMap<>();
+  private @Nullable VersionVector replicatedVector;
+  private CompactVector encodedReplicatedVector = CompactVector.getDefaultInstance();
   private boolean isRunning;
 
   Depot(
@@ -81,12 +89,13 @@ final class Depot implements Gossip.Host, LogService.Listener {
       ClockDisputes.StoredState refusalState) {
     this.services = services;
     Site site = services.getSite();
-    clockMonitor = new ClockMonitor(services.getClock(), clockState);
+    clockMonitor = new ClockMonitor(services.getClock(), site.getIdentity().role(), clockState);
     gossip = new Gossip(services, clockMonitor, this);
     clockDisputes = new ClockDisputes(services, clockMonitor, gossip, refusalState);
     clockRefusals = new ClockRefusals(clockMonitor, gossip, services.getSiteId());
     ingestor = new BatchIngestor(services, clockMonitor.getAgreedClock(), gossip);
     localWriter = new LocalWriter(services, ingestor);
+    correctionTask = new CorrectionTask(services, localWriter);
     gapRecovery =
         new GapRecovery(
             services,
@@ -100,6 +109,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
         new LiveForwarder(
             services.getEnvironment().getEventLoop(), services.getClock(), this::deliverAdvances);
     publicationRecovery = new PublicationRecovery(services);
+    featureLevelRaiser = new FeatureLevelRaiser(services);
     statistics = new StatsCollector(services);
     comparisons = new DepotComparisons(this, services);
     statusSchedule = new StatusSchedule(services, this::completeStatus);
@@ -108,7 +118,8 @@ final class Depot implements Gossip.Host, LogService.Listener {
         new SnapshotServer(
             services.getEnvironment(),
             site.getSnapshotDirectory(),
-            new SnapshotBuilder(this, services, fullReader)::writeSnapshot);
+            new SnapshotBuilder(this, services, fullReader));
+
     snapshotServer.setVersionSource(services.getApplier()::getSchemaVersion);
     statsPublisher = createThrottle(this::publishStats);
     stats = statistics.createStats(this);
@@ -138,7 +149,8 @@ final class Depot implements Gossip.Host, LogService.Listener {
     isRunning = false;
     periodicTasks.forEach(PeriodicTask::cancel);
     closeLinks();
-    return CompletableFuture.allOf(localWriter.close(), fullReader.close(), services.close());
+    return CompletableFuture.allOf(
+        localWriter.close(), correctionTask.close(), fullReader.close(), services.close());
   }
 
   ConnectionHandler acceptConnection() {
@@ -206,13 +218,36 @@ final class Depot implements Gossip.Host, LogService.Listener {
   @Nullable String getProblem() {
     return Stream.of(
             services.getLog().getProblem(),
+            clockMonitor.needsOperator() ? Readiness.UNTRUSTED_CLOCK_PROBLEM : null,
+            services.findLockProblem().orElse(null),
             services.getApplier().getProblem(),
             gapRecovery.getProblem(),
             localWriter.getProblem(),
-            findMergeStall())
+            correctionTask.getProblem(),
+            findMergeStall(),
+            findWatcherLag(),
+            clockMonitor.allowsRetention() ? retention.getProblem() : null)
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns the lag of each watching device, in heartbeats. */
+  IntStream streamWatcherLags() {
+    return devices.stream().flatMapToInt(device -> device.findLagHeartbeatCount().stream());
+  }
+
+  /** One device that lags, or a minority, can have a slow link of its own. */
+  private @Nullable String findWatcherLag() {
+    long laggingCount =
+        streamWatcherLags().filter(lag -> lag > DeliveryLag.MAX_HEALTHY_HEARTBEAT_COUNT).count();
+    return laggingCount < 2 || 2 * laggingCount <= streamWatcherLags().count()
+        ? null
+        : Text.format(
+            "most watching devices receive edits over %d seconds late; give this depot more cores or bandwidth, or move devices to other depots",
+            DeliveryLag.MAX_HEALTHY_HEARTBEAT_COUNT
+                * services.getSettings().heartbeatMillis()
+                / 1000);
   }
 
   private @Nullable String findMergeStall() {
@@ -234,19 +269,22 @@ final class Depot implements Gossip.Host, LogService.Listener {
   }
 
   /** Returns what enough depots hold, as of at most one heartbeat ago. */
-  CompactVector getReplicatedVector() {
+  CompactVector encodeReplicatedVector(ServedPartitions partitions) {
     if (replicatedVector == null) {
-      replicatedVector = VectorCodec.encodeCompact(gossip.computeReplicatedVector());
+      replicatedVector = gossip.computeReplicatedVector();
+      encodedReplicatedVector = VectorCodec.encodeCompact(replicatedVector);
     }
-    return replicatedVector;
+    return partitions.isAll()
+        ? encodedReplicatedVector
+        : partitions.encodeReplicated(replicatedVector);
   }
 
   /** Concurrent requests share one computation, so that they cannot queue up. */
-  CompletableFuture<DigestReply> computeDigest() {
-    if (digest == null || digest.isDone()) {
-      digest = fullReader.submit(ReplicaDigests::computeDigest);
-    }
-    return digest;
+  CompletableFuture<DigestReply> computeDigest(Subscription subscription) {
+    digests.values().removeIf(CompletableFuture::isDone);
+    return digests.computeIfAbsent(
+        subscription,
+        key -> fullReader.submit(replica -> ReplicaDigests.computeDigest(replica, subscription)));
   }
 
   void logSessionEnd(Link link, @Nullable RuntimeException failure) {
@@ -301,11 +339,14 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private void runHeartbeat() {
     replicatedVector = null;
     clockMonitor.runHeartbeat();
+    readiness.pollClockConfirmation();
     services.getClockRecorder().recordSample();
     updateState();
-    links.stream().filter(Link::isClosed).forEach(Link::closeConnection);
-    links.removeIf(Link::isClosed);
-    List.copyOf(links).forEach(link -> link.runHeartbeat(MAX_SILENT_HEARTBEAT_COUNT));
+    links.removeIf(Link::tryFinishLingering);
+    links.stream()
+        .filter(link -> !link.isClosed())
+        .toList()
+        .forEach(link -> link.runHeartbeat(MAX_SILENT_HEARTBEAT_COUNT));
     gossip.runHeartbeat();
     clockRefusals.publishRefusals();
     gapRecovery.runHeartbeat();
@@ -314,8 +355,14 @@ final class Depot implements Gossip.Host, LogService.Listener {
     localWriter.pushAllBatches();
     services.getApplier().requestStep();
     statistics.measureLog(statsPublisher::requestRun);
+    if (readiness.getUnavailableReason() == null) {
+      correctionTask.runHeartbeat();
+    }
     if (readiness.getUnavailableReason() == null && clockMonitor.allowsRetention()) {
       retention.runHeartbeat();
+    }
+    if (readiness.getUnavailableReason() == null) {
+      featureLevelRaiser.runHeartbeat();
     }
     runInBackground(statusSchedule.pollStatus().thenCompose(this::publishOwnStatus));
   }

@@ -9,8 +9,10 @@ import io.syncline.sync.protocol.Pruner;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.PeriodicTask;
+import io.syncline.sync.security.Role;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,8 @@ import org.slf4j.LoggerFactory;
  * neighbors. It fetches collected row clocks over the same kind of connection.
  */
 final class DepotComparisons {
+  private static final int MAX_REQUIRED_DEPOT_COUNT = 6;
+
   private final Depot depot;
   private final NodeServices services;
   private final ContentComparer comparer;
@@ -125,6 +129,22 @@ final class DepotComparisons {
         .flatMap(peer -> Stream.ofNullable(peer.address()))
         .forEach(addresses::add);
     Collections.rotate(addresses, pollCount++);
+    comparer.setRequiredDepots(listRequiredDepots());
     return Optional.of(addresses);
+  }
+
+  /**
+   * Neighbors can share a damage, so every depot compares with headquarters too, and headquarters
+   * with several depots.
+   */
+  private List<Address> listRequiredDepots() {
+    boolean isHeadquarters = services.getSite().getIdentity().role() == Role.HEADQUARTERS;
+    return services.getControl().getView().getDepots().stream()
+        .filter(peer -> (peer.identity().role() == Role.HEADQUARTERS) != isHeadquarters)
+        .sorted(
+            Comparator.comparing(peer -> !depot.getGossip().isConnected(peer.identity().siteId())))
+        .flatMap(peer -> Stream.ofNullable(peer.address()))
+        .limit(MAX_REQUIRED_DEPOT_COUNT)
+        .toList();
   }
 }

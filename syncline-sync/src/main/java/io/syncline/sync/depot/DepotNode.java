@@ -1,10 +1,9 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.clock.ClockSample;
 import io.syncline.core.util.Text;
-import io.syncline.sync.integrity.NodeSupervisor;
-import io.syncline.sync.join.SnapshotCatchUp;
+import io.syncline.sync.bootstrap.SnapshotCatchUp;
+import io.syncline.sync.node.NodeSupervisor;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
@@ -157,13 +156,8 @@ public final class DepotNode implements AutoCloseable {
                       .getLog()
                       .submitRead(
                           log ->
-                              new ClockMonitor.StoredState(
-                                  log.getClockAgreementMillis(),
-                                  check.orElse(null),
-                                  ConfirmedClockRecords.isConfirmed(
-                                      log,
-                                      services.getSiteId(),
-                                      ClockSample.read(services.getClock())))))
+                              ClockMonitor.StoredState.readState(
+                                  log, services.getSite(), check.orElse(null))))
           .thenCompose(
               clockState ->
                   services

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unavailableReason why the depot does not serve devices; null if it does
  * @param isIsolated whether the fleet has other depots and none of them is connected
- * @param problem a storage failure that needs an operator; null if there is none
+ * @param problem a condition that needs an operator; null if there is none
+ * @param maxWatcherLagMillis the longest time for which entries wait here for a watching device
  * @param logByteCount the size of the retained ranges
  * @param unappliedByteCount the part of the log that {@code data.db} does not reflect yet
  * @param streamCount the number of entries in the full version vector
@@ -23,6 +24,7 @@ public record DepotStats(
     @Nullable String problem,
     int deviceConnectionCount,
     int depotConnectionCount,
+    long maxWatcherLagMillis,
     long logByteCount,
     long unappliedByteCount,
     int streamCount,

@@ -1,13 +1,19 @@
 package io.syncline.sync.depot;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.storage.log.SiteRecordStore;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.sync.control.PeerVersion;
+import io.syncline.sync.connection.PeerVersion;
+import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.control.EnrolledSite;
+import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.PeerText;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Site;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +40,39 @@ public final class FleetStatus {
           .map(id -> new SiteStatus(id, toSync(syncs.get(id)), toRefusal(refusals.get(id))))
           .toList();
     }
+  }
+
+  /** Returns the names of {@link #findOutdatedSiteIds}. Works like {@link #readSites}. */
+  public static List<String> listOutdatedSiteNames(Site site) {
+    try (StreamLog log = site.openLog()) {
+      BitSet siteIds = findOutdatedSiteIds(site.getControlStore(), log);
+      return site.getControlStore().listSites().stream()
+          .map(EnrolledSite::identity)
+          .filter(identity -> siteIds.get(identity.siteId()))
+          .map(SiteIdentity::name)
+          .toList();
+    }
+  }
+
+  /**
+   * Returns the other unrevoked sites whose release does not support the highest feature level.
+   * Below that level they include each site without a report, which any release may have joined.
+   */
+  static BitSet findOutdatedSiteIds(ControlStore store, StreamLog log) {
+    FleetView view = store.refreshView();
+    Map<Integer, SiteRecord> reports = readRecords(log, SiteRecord.BodyCase.STATUS);
+    BitSet outdatedIds = new BitSet();
+    store.readEnrolledSiteIds().stream()
+        .filter(siteId -> siteId != store.getIdentity().siteId() && !view.isRevoked(siteId))
+        .filter(
+            siteId -> {
+              SiteRecord report = reports.get(siteId);
+              return report == null
+                  ? view.getFeatureLevel() != FeatureLevel.HIGHEST
+                  : !FeatureLevel.HIGHEST.isSupportedBy(report.getStatus().getRelease());
+            })
+        .forEach(outdatedIds::set);
+    return outdatedIds;
   }
 
   static Map<Integer, SiteRecord> readRecords(StreamLog log, SiteRecord.BodyCase kind) {
@@ -82,9 +121,7 @@ public final class FleetStatus {
         status.getDroppedValueCount(),
         status.getProblem().isEmpty() ? null : PeerText.sanitizeText(status.getProblem()),
         status.getWarning().isEmpty() ? null : PeerText.sanitizeText(status.getWarning()),
-        status.getRelease().isEmpty()
-            ? PeerVersion.FIRST.release()
-            : PeerText.sanitizeText(status.getRelease()),
+        PeerVersion.parseRelease(status.getRelease()),
         status.getUnreachableDepotIdsList(),
         status.getConflictCount(),
         status.hasOldestUnsentMillis() || status.getPendingEditCount() > 0

@@ -4,7 +4,7 @@ import io.syncline.storage.batch.SkippedEntries;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.sync.join.SnapshotCatchUp;
+import io.syncline.sync.bootstrap.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
@@ -122,7 +122,8 @@ final class GapRecovery {
         .thenCompose(
             clockCheck ->
                 new SnapshotCatchUp(services)
-                    .recoverSkippedEntries(link, TransferProgress.NONE, clockCheck))
+                    .finishPull(
+                        link, /* needsSnapshot= */ false, TransferProgress.NONE, clockCheck))
         .thenCompose(
             unused -> {
               mayHaveSkippedEntries = false;
@@ -140,11 +141,13 @@ final class GapRecovery {
     VersionVector skipped = new VersionVector();
     gaps.stream()
         .filter(gap -> gap.logStartOffset() <= applied.getOffset(gap.streamId()))
-        .forEach(gap -> skipped.setOffset(gap.streamId(), gap.logStartOffset()));
+        .forEach(
+            gap ->
+                skipped.setHead(applied.getHead(gap.streamId()).withOffset(gap.logStartOffset())));
     if (gossip.isCaughtUp() && !gossip.isIsolated()) {
       for (Interval unlogged : services.getLog().getHeads().listMissing(applied)) {
         if (gossip.getReachableOffset(unlogged.streamId()) == unlogged.startOffset()) {
-          skipped.setOffset(unlogged.streamId(), unlogged.endOffset());
+          skipped.setHead(applied.getHead(unlogged.streamId()));
         }
       }
     }
@@ -153,9 +156,7 @@ final class GapRecovery {
 
   /** Compares with the file's heads, which the applied vector can reach before this node's do. */
   private static void skipEntries(StreamLog log, VersionVector skipped) {
-    log.getHeads()
-        .listMissing(skipped)
-        .forEach(gap -> log.skipStream(gap.streamId(), gap.endOffset()));
+    skipped.listHeadsAhead(log.getHeads()).forEach(log::skipStream);
   }
 
   private CompletableFuture<Boolean> loadSnapshot(FetchScheduler.Gap gap) {

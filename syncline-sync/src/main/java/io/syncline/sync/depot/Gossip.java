@@ -1,12 +1,16 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.ClockReading;
+import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.RestampedRanges;
@@ -28,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -57,7 +62,7 @@ final class Gossip implements NeighborDialer.Network {
   private final SeedDialer seedDialer;
   private final ServerInstances instances;
   private final NeighborDialer dialer;
-  private final VersionVector unannouncedHeads = new VersionVector();
+  private final Set<Long> unannouncedStreamIds = new TreeSet<>();
   private final Throttle announcer;
   private final Throttle recordSender;
   private Map<Integer, Address> peerAddresses = Map.of();
@@ -183,6 +188,15 @@ final class Gossip implements NeighborDialer.Network {
         isOnlyDepot(), leadsByDepot, !isConnecting(), hasFailure, peerAddresses.keySet());
   }
 
+  void updateHostState() {
+    host.updateState();
+  }
+
+  void recordNeighborClock(Link link, ClockContinuity continuity) {
+    clockMonitor.recordAgreeingSite(link.getPeer().siteId(), link.getPeer().role(), continuity);
+    host.updateState();
+  }
+
   /** Returns the highest offset of a stream that this depot or a neighbor has. */
   long getReachableOffset(long streamId) {
     long offset = services.getLog().getHeads().getOffset(streamId);
@@ -200,13 +214,26 @@ final class Gossip implements NeighborDialer.Network {
     listDistinctSessions().forEach(session -> storedOffsets.add(session.getPeerHeads()));
     int copyCount =
         Math.min(REQUIRED_COPY_COUNT, isOnlyDepot() ? 1 : Math.max(1, peerAddresses.size()) + 1);
-    VersionVector replicated = new VersionVector();
-    for (long streamId : services.getLog().getHeads().getStreamIds()) {
-      long[] offsets =
-          storedOffsets.stream().mapToLong(vector -> vector.getOffset(streamId)).sorted().toArray();
-      replicated.setOffset(
-          streamId, offsets.length < copyCount ? 0 : offsets[offsets.length - copyCount]);
+    if (storedOffsets.size() < copyCount) {
+      return new VersionVector();
     }
+
+    VersionVector heads = services.getLog().getHeads();
+    VersionVector replicated = heads.createCopy();
+    storedOffsets.stream()
+        .flatMap(vector -> heads.listChanges(vector).stream())
+        .map(StreamHead::streamId)
+        .distinct()
+        .filter(heads::containsKey)
+        .forEach(
+            streamId -> {
+              long[] offsets =
+                  storedOffsets.stream()
+                      .mapToLong(vector -> vector.getOffset(streamId))
+                      .sorted()
+                      .toArray();
+              replicated.setOffset(streamId, offsets[offsets.length - copyCount]);
+            });
     return replicated;
   }
 
@@ -216,20 +243,15 @@ final class Gossip implements NeighborDialer.Network {
     VersionVector heads = services.getLog().getHeads();
     for (GossipSession session : listDistinctSessions()) {
       int depotId = session.getDepotId();
-      completeness.recordHeads(
-          depotId, nowMillis, selectStreams(session.getPeerHeads(), depotId), heads);
+      VersionVector missingHeads = new VersionVector();
+      session.getPeerHeads().listHeadsAhead(heads).stream()
+          .filter(head -> StreamIds.getDepotId(head.streamId()) == depotId)
+          .forEach(missingHeads::setHead);
+      completeness.recordHeads(depotId, nowMillis, missingHeads, heads);
     }
     return isIsolated() || !clockMonitor.allowsRetention()
         ? 0
         : completeness.computeCompleteMillis(getPeerIds(), heads, nowMillis);
-  }
-
-  private static VersionVector selectStreams(VersionVector heads, int depotId) {
-    VersionVector selected = new VersionVector();
-    heads.getStreamIds().stream()
-        .filter(streamId -> StreamIds.getDepotId(streamId) == depotId)
-        .forEach(streamId -> selected.setOffset(streamId, heads.getOffset(streamId)));
-    return selected;
   }
 
   /** Takes over a link whose handshake has succeeded. The peer knows {@code sentVector}. */
@@ -240,7 +262,10 @@ final class Gossip implements NeighborDialer.Network {
     sessions.add(session);
 
     session.announceHeads(VectorCodec.encodeDifference(sentVector, services.getLog().getHeads()));
-    scheduler.scheduleStreams(peerVector.getStreamIds());
+    scheduler.scheduleStreams(
+        services.getLog().getHeads().listMissing(peerVector).stream()
+            .map(Interval::streamId)
+            .toList());
     session.sendSiteRecords();
     closeDuplicateLink(session.getDepotId());
     host.updateState();
@@ -254,8 +279,7 @@ final class Gossip implements NeighborDialer.Network {
 
   /** Passes newly durable entries on to the neighbors, and fetches what follows them. */
   void spreadAdvances(List<Interval> advances) {
-    advances.forEach(
-        advance -> unannouncedHeads.setOffset(advance.streamId(), advance.endOffset()));
+    advances.forEach(advance -> unannouncedStreamIds.add(advance.streamId()));
     sessions.forEach(session -> session.forwardAdvances(advances));
     announcer.requestRun();
     scheduler.scheduleStreams(advances.stream().map(Interval::streamId).toList());
@@ -264,7 +288,14 @@ final class Gossip implements NeighborDialer.Network {
   /** Stores site records and passes on the ones that are new. */
   CompletableFuture<Void> mergeSiteRecords(List<SiteRecord> records, int sourceId) {
     for (SiteRecord item : records) {
-      if (item.hasStatus() && item.getSiteId() == item.getDepotId()) {
+      CompactVector ownHeads =
+          CompactVector.newBuilder()
+              .setExplicit(item.getOwnHeads())
+              .setCheckpoint(item.getOwnCheckpoint())
+              .build();
+      if (item.hasStatus()
+          && item.getSiteId() == item.getDepotId()
+          && VectorCodec.matchesCheckpoint(ownHeads, services.getLog().getHeads())) {
         completeness.recordHeads(
             item.getDepotId(),
             item.getEpochMillis(),
@@ -324,9 +355,12 @@ final class Gossip implements NeighborDialer.Network {
   CompletableFuture<Void> publishSiteRecord(int siteId, SiteRecord.Builder item) {
     dateSiteRecord(siteId, item);
     if (item.hasStatus() && siteId == services.getSiteId()) {
-      item.setOwnHeads(
-          VectorCodec.encodeOffsets(
-              selectStreams(services.getLog().getHeads(), siteId).getOffsets()));
+      VersionVector heads = services.getLog().getHeads();
+      CompactVector ownHeads =
+          services.getControl().getView().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)
+              ? VectorCodec.encodeCompact(heads, siteId)
+              : VectorCodec.encodeFull(heads.selectDepotStreams(siteId));
+      item.setOwnHeads(ownHeads.getExplicit()).setOwnCheckpoint(ownHeads.getCheckpoint());
     }
     return mergeSiteRecords(
         List.of(
@@ -375,8 +409,8 @@ final class Gossip implements NeighborDialer.Network {
     }
     dialer.recordSuccess(depotId);
     agreement.link().setPeerLeadMillis(-agreement.offsetMillis());
-    clockMonitor.recordConfirmingPeer(
-        depotId, Role.DEPOT, agreement.welcome().getClockContinuity());
+    clockMonitor.recordAgreeingSite(
+        depotId, agreement.link().getPeer().role(), agreement.welcome().getClockContinuity());
     instances.recordLink(agreement.link(), agreement.welcome().getInstanceId());
     addSession(agreement.link(), agreement.sentVector(), agreement.peerVector(), true);
   }
@@ -384,8 +418,10 @@ final class Gossip implements NeighborDialer.Network {
   private void failDial(int depotId, RuntimeException failure) {
     LOGGER.debug("cannot reach depot siteId={}: {}", depotId, failure.getMessage());
     if (failure instanceof ClockSkewException skew) {
-      clockMonitor.recordDisagreement(
-          depotId, skew.getOffsetMillis(), skew.isPeerVerified(), skew.getPeerContinuity());
+      services.getControl().getView().getDepots().stream()
+          .map(DepotInfo::identity)
+          .filter(identity -> identity.siteId() == depotId)
+          .forEach(identity -> clockMonitor.recordRefusingDepot(depotId, identity.role(), skew));
     }
     if (failure instanceof DuplicateServerException) {
       instances.getRefusal().complete(failure);
@@ -417,10 +453,12 @@ final class Gossip implements NeighborDialer.Network {
   /** Reads the heads again, because one may have moved back since it was noted. */
   private void announceHeads() {
     Vector changedHeads =
-        VectorCodec.encodeOffsets(
-            unannouncedHeads.intersectWith(services.getLog().getHeads()).getOffsets());
-    List.copyOf(unannouncedHeads.getStreamIds())
-        .forEach(streamId -> unannouncedHeads.setOffset(streamId, 0));
+        VectorCodec.encodeHeads(
+            unannouncedStreamIds.stream()
+                .map(services.getLog().getHeads()::getHead)
+                .filter(head -> head.offset() > 0)
+                .toList());
+    unannouncedStreamIds.clear();
     sessions.forEach(session -> session.announceHeads(changedHeads));
   }
 }

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.RangeConflictException;
 import io.syncline.storage.log.VersionVector;
@@ -7,6 +8,7 @@ import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.RangeReceiver;
 import io.syncline.sync.protocol.RangeSender;
 import io.syncline.sync.protocol.StoredRange;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Vector;
@@ -43,6 +45,10 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   private @Nullable VersionVector catchUpTarget;
 
   private int idleHeartbeatCount;
+  private boolean isTrustedTimeAnnounced;
+
+  /** The peer's site records hold clock evidence that this depot needs before it seals. */
+  private boolean awaitsSiteRecords;
 
   GossipSession(
       Link link,
@@ -56,6 +62,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
     this.peerHeads = peerHeads;
     this.isOutbound = isOutbound;
     catchUpTarget = peerHeads.createCopy();
+    awaitsSiteRecords = link.getPeerVersion().supportsLevel(FeatureLevel.LEVEL_4);
     rangeSender =
         new RangeSender(link, services, streamIds -> streamIds.forEach(followedStreamIds::remove));
     rangeReceiver = new RangeReceiver(link, services, null, this);
@@ -80,7 +87,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
     if (catchUpTarget != null && services.getLog().getHeads().covers(catchUpTarget)) {
       catchUpTarget = null;
     }
-    return catchUpTarget == null;
+    return catchUpTarget == null && !awaitsSiteRecords;
   }
 
   /** Sends the new entries of the streams that the peer follows. */
@@ -144,9 +151,23 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
           link.processMessage(
               message,
               gossip.mergeSiteRecords(message.getSiteRecords().getRecordsList(), getDepotId()),
-              unused -> {});
+              unused -> {
+                if (message.getSiteRecords().getIsInitialTransferEnd()) {
+                  awaitsSiteRecords = false;
+                  gossip.updateHostState();
+                }
+              });
+      case CLOCK_CONTINUITY -> gossip.recordNeighborClock(link, message.getClockContinuity());
       case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
       default -> throw ProtocolException.forUnexpectedMessage(message);
+    }
+  }
+
+  /** Lets the neighbor take trusted time that this depot has gained since the handshake. */
+  void announceTrustedTime() {
+    if (!isTrustedTimeAnnounced && link.getPeerVersion().supportsLevel(FeatureLevel.LEVEL_4)) {
+      isTrustedTimeAnnounced = true;
+      link.send(Message.newBuilder().setClockContinuity(ClockContinuity.STEADY));
     }
   }
 
@@ -173,6 +194,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
 
   private void receiveAdvance(VersionVector changedHeads) {
     peerHeads.advanceTo(changedHeads);
+    peerHeads.createCheckpointsIfDue();
     gossip.getScheduler().scheduleStreams(changedHeads.getStreamIds());
   }
 

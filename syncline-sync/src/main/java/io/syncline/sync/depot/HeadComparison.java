@@ -1,7 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.storage.integrity.FileWarnings;
-import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
@@ -10,9 +10,11 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Vector;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.ProtocolException;
+import io.syncline.sync.wire.VectorCodec;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -37,19 +39,19 @@ final class HeadComparison {
    */
   void sendHashes(VersionVector peerHeads) {
     VersionVector heads = services.getLog().getHeads();
-    Map<Long, Long> offsets = new TreeMap<>();
-    for (Interval unsent : sentHeads.listMissing(heads)) {
-      long streamId = unsent.streamId();
-      if (unsent.endOffset() == previousHeads.getOffset(streamId)
-          && unsent.endOffset() == peerHeads.getOffset(streamId)) {
-        offsets.put(streamId, unsent.endOffset());
-      }
-    }
+    List<StreamHead> idleHeads =
+        heads.listHeadsAhead(sentHeads).stream()
+            .filter(
+                head ->
+                    head.offset() == previousHeads.getOffset(head.streamId())
+                        && head.offset() == peerHeads.getOffset(head.streamId()))
+            .toList();
     previousHeads = heads.createCopy();
-    if (!offsets.isEmpty()) {
-      offsets.forEach(sentHeads::setOffset);
+    if (!idleHeads.isEmpty()) {
+      idleHeads.forEach(sentHeads::setHead);
+      sentHeads.createCheckpointsIfDue();
       link.continueWith(
-          services.getLog().submitRead(log -> encodeHashes(log, offsets)),
+          services.getLog().submitRead(log -> encodeHashes(log, idleHeads)),
           hashes -> link.send(Message.newBuilder().setAdvance(hashes)));
     }
   }
@@ -80,18 +82,15 @@ final class HeadComparison {
                         replica.getDatabase(), StreamIds.getDepotId(streamId), nowMillis)));
   }
 
-  private static Vector encodeHashes(StreamLog log, Map<Long, Long> offsets) {
-    Vector.Builder heads = Vector.newBuilder();
-    offsets.forEach(
-        (streamId, offset) ->
-            log.findHeadHash(streamId, offset)
-                .ifPresent(
-                    hash ->
-                        heads
-                            .addStreamIds(streamId)
-                            .addOffsets(offset)
-                            .addHeadHashes(hash.high())));
-    return heads.build();
+  private static Vector encodeHashes(StreamLog log, List<StreamHead> heads) {
+    Map<StreamHead, Long> hashesByHead = new LinkedHashMap<>();
+    for (StreamHead head : heads) {
+      log.findHeadHash(head.streamId(), head.offset())
+          .ifPresent(hash -> hashesByHead.put(head, hash.high()));
+    }
+    return VectorCodec.encodeHeads(List.copyOf(hashesByHead.keySet())).toBuilder()
+        .addAllHeadHashes(hashesByHead.values())
+        .build();
   }
 
   private static OptionalLong findForkedStream(StreamLog log, Vector heads) {

@@ -135,16 +135,17 @@ final class InboundHandshake implements Link.Listener {
     if (!isGossip(hello)) {
       depot
           .getClockMonitor()
-          .recordDeviceDisagreement(
-              link.getPeer().siteId(), -offsetMillis, hello.getClockContinuity());
+          .recordRefusedDevice(
+              link.getPeer().siteId(),
+              -offsetMillis,
+              hello.getClockContinuity(),
+              hello.getSleepMillis());
       depot.updateState();
-      if (offsetMillis > 0) {
-        depot
-            .getClockDisputes()
-            .recordRefusal(link.getPeer().siteId(), offsetMillis, hello.getClockContinuity());
-      }
+      depot
+          .getClockDisputes()
+          .recordRefusal(link.getPeer().siteId(), offsetMillis, hello.getClockContinuity());
     }
-    if (!isGossip(hello) && depot.getClockMonitor().getMajority() != null) {
+    if (!isGossip(hello) && depot.getClockMonitor().getContradiction() != null) {
       refuseDevice();
       return false;
     }
@@ -189,16 +190,14 @@ final class InboundHandshake implements Link.Listener {
 
   /** A round on a depot's directory can come from this depot's own machine. */
   private void recordConfirmingPeer(Hello hello) {
-    Role role =
-        isGossip(hello) || hello.getMode() == Hello.Mode.CLOCK_PROBE
-            ? link.getPeer().role()
-            : Role.DEVICE;
+    Role role = link.getPeer().role();
+    if (!role.isDepot() || (!isGossip(hello) && hello.getMode() != Hello.Mode.CLOCK_PROBE)) {
+      depot.getClockMonitor().recordAgreeingClient();
+    }
     int siteId = link.getPeer().siteId();
-    if (siteId == services.getSiteId()) {
-      depot.getClockMonitor().recordAgreeingProcess(siteId, role, hello.getClockContinuity());
-    } else {
-      depot.getClockMonitor().recordConfirmingPeer(siteId, role, hello.getClockContinuity());
-      depot.getClockDisputes().clearRefusedDevices();
+    if (siteId != services.getSiteId()) {
+      depot.getClockMonitor().recordAgreeingSite(siteId, role, hello.getClockContinuity());
+      depot.getClockDisputes().upholdRefusals();
     }
   }
 
@@ -219,7 +218,8 @@ final class InboundHandshake implements Link.Listener {
       refuseDevice();
       return;
     }
-    VersionVector heads = services.getLog().getHeads().createCopy();
+    ServedPartitions partitions = new ServedPartitions(services, link.getPeer(), hello);
+    VersionVector heads = partitions.restrictVector(services.getLog().getHeads());
     Optional<VersionVector> peerVector = VectorCodec.expandCompact(hello.getVector(), heads);
     if (peerVector.isEmpty()) {
       link.send(
@@ -244,9 +244,10 @@ final class InboundHandshake implements Link.Listener {
       depot.getGossip().addSession(link, heads, peerVector.get(), false);
     } else if (isComparison(hello)) {
       link.send(Message.newBuilder().setWelcome(welcome));
-      depot.getComparisons().getServer().addSession(link);
+      depot.getComparisons().getServer().addSession(link, peerVector.get());
     } else {
-      new ServerSession(depot, services, link).start(hello, welcome, peerVector.get());
+      new ServerSession(depot, services, link, partitions)
+          .start(hello, welcome, partitions.restrictVector(peerVector.get()));
     }
   }
 
@@ -273,7 +274,7 @@ final class InboundHandshake implements Link.Listener {
       depot.getStatistics().recordOverload();
     }
     boolean isTemporary =
-        depot.getClockMonitor().getMajority() == null
+        depot.getClockMonitor().getContradiction() == null
             && !services.getControl().mayLackRevocations();
     link.refusePeer(
         Refusal.newBuilder()

@@ -1,18 +1,23 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.clock.FleetStep;
+import io.syncline.core.partition.Subscription;
 import io.syncline.storage.Replica;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.ClockRecorder;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.PushSender;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.Push;
+import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.wire.ClockStepDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,19 +127,8 @@ final class LocalWriter {
     ClockStepDetector clockSteps = clockMonitor.getStepDetector();
     long leadMillis = clockMonitor.getAgreedClock().getLeadMillis();
     ClockRecorder recorder = services.getClockRecorder();
-    return services
-        .getLog()
-        .submitRead(log -> RestampRecords.readRanges(log, services.getSiteId()))
-        .thenCompose(
-            ranges ->
-                readClockEvidence()
-                    .thenCompose(
-                        evidence ->
-                            recorder.recordAcceptance(leadMillis, clockSteps, ranges, evidence)));
-  }
-
-  /** Returns what a Welcome would say about the depots that have refused this site's syncs. */
-  private CompletableFuture<ConfirmedClocks> readClockEvidence() {
+    Function<StreamLog, FleetStep> stepQuery =
+        clockMonitor.createFleetStepQuery(services.getSiteId());
     return services
         .getReplica()
         .submit(replica -> replica.getOutbox().listRefusingOriginIds())
@@ -142,8 +136,21 @@ final class LocalWriter {
             originIds ->
                 services
                     .getLog()
-                    .submitRead(log -> ConfirmedClockRecords.readEvidence(log, originIds)));
+                    .submitRead(
+                        log ->
+                            new ClockEvidence(
+                                RestampRecords.readRanges(log, services.getSiteId()),
+                                ConfirmedClockRecords.readEvidence(log, originIds),
+                                stepQuery.apply(log))))
+        .thenCompose(
+            evidence ->
+                recorder.recordAcceptance(
+                    leadMillis, clockSteps, evidence.ranges, evidence.clocks, evidence.fleetStep));
   }
+
+  /** What a Welcome would tell this site. */
+  private record ClockEvidence(
+      RestampedRanges ranges, ConfirmedClocks clocks, FleetStep fleetStep) {}
 
   private CompletableFuture<Boolean> awaitPush() {
     CompletableFuture<Boolean> waiter = new CompletableFuture<>();
@@ -160,7 +167,7 @@ final class LocalWriter {
 
   private final class Session implements PushSender.Target {
     final PushSender sender;
-    final PushReceiver receiver = ingestor.createReceiver(services.getSiteId());
+    final PushReceiver receiver = ingestor.createReceiver(services.getSiteId(), Subscription.ALL);
 
     boolean isClockCheckStored;
 

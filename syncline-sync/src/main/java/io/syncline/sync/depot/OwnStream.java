@@ -22,6 +22,7 @@ import java.util.random.RandomGenerator;
  * where that instance left it. So neither a restart, a restored disk nor a repair can fork one.
  */
 public final class OwnStream {
+  private final int partitionId;
   private final Credentials credentials;
   private final RandomGenerator random;
   private final SyncSettings settings;
@@ -29,7 +30,14 @@ public final class OwnStream {
   private long endOffset;
   private Hash endHash = Hash.ZERO;
 
+  /** Creates the stream of partition 0. */
   public OwnStream(Credentials credentials, RandomGenerator random, SyncSettings settings) {
+    this(0, credentials, random, settings);
+  }
+
+  public OwnStream(
+      int partitionId, Credentials credentials, RandomGenerator random, SyncSettings settings) {
+    this.partitionId = partitionId;
     this.credentials = credentials;
     this.random = random;
     this.settings = settings;
@@ -39,8 +47,10 @@ public final class OwnStream {
   public Receipt appendBatches(StreamLog log, List<ByteSource> batches) {
     if (endOffset == 0 || log.getHeadOffset(streamId) != endOffset) {
       streamId =
-          StreamIds.createStreamId(credentials.getIdentity().siteId(), log.getHeads(), random);
-      closeStream();
+          StreamIds.createStreamId(
+              credentials.getIdentity().siteId(), partitionId, log.getHeads(), random);
+      endOffset = 0;
+      endHash = Hash.ZERO;
     }
     List<Entry> entries = new ArrayList<>();
     long byteCount = 0;
@@ -67,12 +77,6 @@ public final class OwnStream {
         .build();
   }
 
-  /** Makes the next append open a new stream. */
-  void closeStream() {
-    endOffset = 0;
-    endHash = Hash.ZERO;
-  }
-
   /** Each fragment is signed, so that a transfer can end and resume after any of them. */
   private void appendFragments(StreamLog log, ByteSource batch) {
     int fragmentByteCount = RangeCodec.chooseFragmentBytes(batch.getSize(), settings);
@@ -85,7 +89,9 @@ public final class OwnStream {
 
   private void appendRange(StreamLog log, List<Entry> entries) {
     if (!entries.isEmpty()) {
-      Range range = Range.create(streamId, endOffset, endHash, entries, ByteString.EMPTY);
+      Range range =
+          Range.create(streamId, endOffset, endHash, entries, ByteString.EMPTY)
+              .withPartition(partitionId);
       log.appendRange(RangeCodec.signRange(range, credentials.signer()));
       endOffset = range.getEndOffset();
       endHash = range.endHash();

@@ -2,10 +2,10 @@ package io.syncline.sync.depot;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.codec.Hash;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.snapshot.CatchUpEstimate;

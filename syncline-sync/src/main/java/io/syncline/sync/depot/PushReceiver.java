@@ -2,9 +2,11 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.protocol.LogService;
@@ -16,6 +18,7 @@ import io.syncline.sync.protocol.wire.Receipt;
 import io.syncline.sync.protocol.wire.Rejection;
 import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ProtocolException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one connection's pushes and appends them to the depot's stream, in order. After a
- * rejection or a failure it ignores the rest, which would lack their predecessor.
+ * rejection or a failure it ignores the rest, which would lack their predecessor. The batches of a
+ * group are appended in one transaction.
  */
 final class PushReceiver {
   /** Bounds the disk space that one unfinished push can take. */
@@ -32,16 +36,24 @@ final class PushReceiver {
   /** A larger batch is checked on a reader, so that other sites' writes commit meanwhile. */
   private static final long MAX_INLINE_CHECK_BYTES = 1 << 20;
 
+  /** Bounds the memory of the batches that await the rest of their group. */
+  private static final long MAX_DEFERRED_BYTES = 64 << 20;
+
   private final LogService log;
   private final int authorId;
-  private final OwnStream ownStream;
+  private final Subscription writablePartitions;
+  private final OwnStreams ownStreams;
   private final BatchChecker checker;
 
   /** Completes when the last push's final write is queued. */
   private CompletableFuture<?> lastSubmission = CompletableFuture.completedFuture(true);
 
-  /** Confined to the log's writer. */
+  /** Confined to the log's writer, like the following fields. */
   private boolean hasRejected;
+
+  private final List<OwnStreams.CheckedBatch> deferredBatches = new ArrayList<>();
+  private final List<Hash> deferredUploads = new ArrayList<>();
+  private long deferredByteCount;
 
   /**
    * The answer to one push.
@@ -53,10 +65,16 @@ final class PushReceiver {
 
   private record Submission(CompletableFuture<Outcome> outcome) {}
 
-  PushReceiver(LogService log, int authorId, OwnStream ownStream, BatchChecker checker) {
+  PushReceiver(
+      LogService log,
+      int authorId,
+      Subscription writablePartitions,
+      OwnStreams ownStreams,
+      BatchChecker checker) {
     this.log = log;
     this.authorId = authorId;
-    this.ownStream = ownStream;
+    this.writablePartitions = writablePartitions;
+    this.ownStreams = ownStreams;
     this.checker = checker;
   }
 
@@ -107,8 +125,8 @@ final class PushReceiver {
     hasRejected = true; // Stays set if this push fails.
     Outcome outcome =
         push.hasFragment()
-            ? receiveFragment(streamLog, push.getFragment(), validation)
-            : appendBatches(streamLog, decodeBatches(push.getBatches()), null);
+            ? receiveFragment(streamLog, push, validation)
+            : appendBatches(streamLog, push, decodeBatches(push.getBatches()), null);
     hasRejected = outcome.rejection() != null;
     return outcome;
   }
@@ -120,24 +138,25 @@ final class PushReceiver {
   }
 
   private Outcome receiveFragment(
-      StreamLog streamLog, Fragment fragment, BatchChecker.@Nullable ValidationResult validation) {
+      StreamLog streamLog, Push push, BatchChecker.@Nullable ValidationResult validation) {
+    Fragment fragment = push.getFragment();
     Hash hash = storeFragment(streamLog, fragment);
     if (!fragment.getIsLast()) {
       return new Outcome(Receipt.getDefaultInstance(), null, 0);
     }
     ByteSource upload = streamLog.getUploads().openUpload(authorId, hash);
-    Outcome outcome =
-        hasHash(upload, hash)
-            ? appendBatches(streamLog, List.of(upload), validation)
-            : new Outcome(
-                Receipt.getDefaultInstance(),
-                Rejection.newBuilder()
-                    .setDescription(
-                        "batch " + hash + " arrived damaged or in an unknown format; sync again")
-                    .build(),
-                0);
+    if (hasHash(upload, hash)) {
+      deferredUploads.add(hash);
+      return appendBatches(streamLog, push, List.of(upload), validation);
+    }
     streamLog.getUploads().deleteUpload(authorId, hash);
-    return outcome;
+    return new Outcome(
+        Receipt.getDefaultInstance(),
+        Rejection.newBuilder()
+            .setDescription(
+                "batch " + hash + " arrived damaged or in an unknown format; sync again")
+            .build(),
+        0);
   }
 
   private static boolean hasHash(ByteSource upload, Hash expectedHash) {
@@ -160,7 +179,10 @@ final class PushReceiver {
               "a fragment has 1 to %d bytes and a batch at most %d; got byteCount=%d at position=%d",
               RangeCodec.MAX_ENTRIES_BYTES, MAX_BATCH_BYTES, data.length, fragment.getPosition()));
     }
-    if (!streamLog.getUploads().addFragment(authorId, hash, fragment.getPosition(), data)) {
+    if (!streamLog
+        .getUploads()
+        .reserveUploads(deferredUploads.size())
+        .addFragment(authorId, hash, fragment.getPosition(), data)) {
       throw new SynclineException(
           Text.format(
               "position=%d does not continue the upload of batch %s; push again",
@@ -171,26 +193,50 @@ final class PushReceiver {
 
   private Outcome appendBatches(
       StreamLog streamLog,
+      Push push,
       List<ByteSource> batches,
       BatchChecker.@Nullable ValidationResult validation) {
-    int acceptedCount = 0;
-    long editCount = 0;
+
     Rejection rejection = null;
     try {
       for (ByteSource batch : batches) {
-        editCount += checker.checkBatch(batch, authorId, validation).editCount();
-        acceptedCount++;
+        BatchHeader header = checker.checkBatch(batch, authorId, validation);
+        if (!writablePartitions.contains(header.getPartitionId())) {
+          throw new MalformedDataException(
+              Text.format(
+                  "batch sequence=%d belongs to partitionId=%d, to which siteId=%d has never subscribed",
+                  header.sequence(), header.getPartitionId(), authorId));
+        }
+        deferredBatches.add(new OwnStreams.CheckedBatch(header, batch));
+        deferredByteCount += push.hasFragment() ? header.encode().length : batch.getSize();
       }
     } catch (ClockSkewException e) {
       rejection = describeRejection(e).setLeadMillis(e.getOffsetMillis()).build();
     } catch (MalformedDataException e) {
       rejection = describeRejection(e).build();
     }
-    Receipt receipt =
-        acceptedCount == 0
-            ? Receipt.getDefaultInstance()
-            : ownStream.appendBatches(streamLog, batches.subList(0, acceptedCount));
+    if (rejection != null) {
+      removeIncompleteGroup();
+    } else if (deferredByteCount > MAX_DEFERRED_BYTES) {
+      throw new ProtocolException(
+          "the small batches of a group exceed " + MAX_DEFERRED_BYTES + " bytes");
+    } else if (push.getIsGroupContinued()) {
+      return new Outcome(Receipt.getDefaultInstance(), null, 0);
+    }
+    Receipt receipt = ownStreams.appendBatches(streamLog, deferredBatches);
+    long editCount = deferredBatches.stream().mapToLong(batch -> batch.header().editCount()).sum();
+    deferredUploads.forEach(hash -> streamLog.getUploads().deleteUpload(authorId, hash));
+    deferredUploads.clear();
+    deferredBatches.clear();
+    deferredByteCount = 0;
     return new Outcome(receipt, rejection, editCount);
+  }
+
+  private void removeIncompleteGroup() {
+    while (!deferredBatches.isEmpty()
+        && !deferredBatches.get(deferredBatches.size() - 1).header().isLastOfGroup()) {
+      deferredBatches.remove(deferredBatches.size() - 1);
+    }
   }
 
   private static Rejection.Builder describeRejection(SynclineException cause) {

@@ -3,9 +3,11 @@ package io.syncline.sync.depot;
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.ClockReading;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.wire.ClockComparison;
+import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ClockStepDetector;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,12 +22,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After a start, a step of its clock or a repair of its log, the depot is catching up: it
  * gossips but lets devices wait, until it has what its neighbors had or knows that it reaches none.
- * It also does not serve while other depots outvote its clock, or while it may have lost
+ * It also does not serve while other depots contradict its clock, or while it may have lost
  * revocations.
  */
 final class Readiness {
   private static final Logger LOGGER = LoggerFactory.getLogger(Readiness.class);
   private static final long AGREEMENT_RECORD_MILLIS = 60_000;
+
+  static final String UNTRUSTED_CLOCK_PROBLEM =
+      "the depot's clock is unconfirmed since its last reboot or clock step; correct it if it is wrong, and otherwise connect headquarters or another depot, or run 'syncline confirm-clock' on the depot";
 
   private final Depot depot;
   private final NodeServices services;
@@ -34,7 +39,7 @@ final class Readiness {
   private final GapRecovery gapRecovery;
   private final List<CompletableFuture<Boolean>> readyWaiters = new ArrayList<>();
   private final List<CompletableFuture<Boolean>> clockCheckWaiters = new ArrayList<>();
-  private ClockMonitor.@Nullable Disagreement recordedMajority;
+  private @Nullable ClockSkewException recordedContradiction;
 
   /** The step detector under which the clock's confirmation was last published. */
   private @Nullable ClockStepDetector publishedStepDetector;
@@ -60,11 +65,11 @@ final class Readiness {
 
   /** Returns why the depot does not serve devices, or null if it does. */
   @Nullable String getUnavailableReason() {
-    ClockMonitor.Disagreement majority = clockMonitor.getMajority();
-    if (majority != null) {
+    ClockSkewException contradiction = clockMonitor.getContradiction();
+    if (contradiction != null) {
       return Text.format(
-          "the depot's clock is %s most other depots; correct it",
-          ClockComparison.describeOffset(majority.offsetMillis()));
+          "the depot's clock is %s that of other depots; correct it",
+          ClockComparison.describeOffset(contradiction.getOffsetMillis()));
     }
     if (services.getControl().mayLackRevocations()) {
       return services.getSite().getIdentity().role() == Role.HEADQUARTERS
@@ -87,8 +92,8 @@ final class Readiness {
   }
 
   /**
-   * Completes once the clock has been compared with the peers. Fails if it is outvoted, or if the
-   * depot may lack revocations.
+   * Completes once the clock has been compared with the peers. Fails if it is contradicted, or if
+   * the depot may lack revocations.
    */
   CompletableFuture<Void> awaitClockCheck() {
     CompletableFuture<Boolean> verdict = new CompletableFuture<>();
@@ -96,7 +101,8 @@ final class Readiness {
     depot.updateState();
     return verdict.thenAccept(
         unused -> {
-          if (clockMonitor.getMajority() != null || services.getControl().mayLackRevocations()) {
+          if (clockMonitor.getContradiction() != null
+              || services.getControl().mayLackRevocations()) {
             throw new SynclineException(Objects.requireNonNull(getUnavailableReason()));
           }
         });
@@ -135,6 +141,18 @@ final class Readiness {
     releaseDecidedWaiters();
   }
 
+  /** While the depot lacks trusted time, looks for a confirmation that a command has stored. */
+  void pollClockConfirmation() {
+    if (!clockMonitor.isTrusted()) {
+      Depot.runInBackground(
+          services
+              .getLog()
+              .submitRead(
+                  log -> ConfirmedClockRecords.findLastConfirmation(log, services.getSiteId()))
+              .thenAccept(check -> check.ifPresent(clockMonitor::recordTrustedCheck)));
+    }
+  }
+
   private boolean resetClockIfStepped() {
     boolean hasStepped = clockMonitor.resetIfStepped();
     if (hasStepped) {
@@ -157,15 +175,19 @@ final class Readiness {
 
   private void evaluateClock() {
     clockMonitor.updateClockState(gossip.describeNeighbors());
-    ClockMonitor.Disagreement majority = clockMonitor.getMajority();
-    if (majority != null
-        && (recordedMajority == null
-            || (majority.isPeerVerified() && !recordedMajority.isPeerVerified()))) {
-      stopServing(majority);
+    ClockSkewException contradiction = clockMonitor.getContradiction();
+    if (contradiction != null
+        && (recordedContradiction == null
+            || (contradiction.getEventKind().isUndisputed()
+                && !recordedContradiction.getEventKind().isUndisputed()))) {
+      stopServing(contradiction);
     }
-    recordedMajority = majority;
-    if (majority != null) {
+    recordedContradiction = contradiction;
+    if (contradiction != null) {
       depot.getClockRefusals().discardRefusals();
+    }
+    if (clockMonitor.isTrusted() && clockMonitor.getContinuity() == ClockContinuity.STEADY) {
+      List.copyOf(gossip.getSessions()).forEach(GossipSession::announceTrustedTime);
     }
     publishClockConfirmation();
     depot.getClockDisputes().publishDisputes();
@@ -188,19 +210,16 @@ final class Readiness {
     }
   }
 
-  private void stopServing(ClockMonitor.Disagreement majority) {
+  private void stopServing(ClockSkewException contradiction) {
     LOGGER.error("not serving: {}", getUnavailableReason());
     depot.getLocalWriter().stop();
     List.copyOf(depot.getDevices()).forEach(device -> device.getLink().close());
-    Depot.runInBackground(
-        services
-            .getClockRecorder()
-            .recordRefusal(majority.offsetMillis(), majority.isPeerVerified()));
+    Depot.runInBackground(services.getClockRecorder().recordRefusal(contradiction));
   }
 
   private void releaseDecidedWaiters() {
     readyWaiters.removeIf(CompletableFuture::isDone);
-    if (!isCatchingUp() || clockMonitor.getMajority() != null) {
+    if (!isCatchingUp() || clockMonitor.getContradiction() != null) {
       releaseWaiters(readyWaiters);
     }
     if (!gossip.isConnecting()) {

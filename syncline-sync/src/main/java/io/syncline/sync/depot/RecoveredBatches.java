@@ -2,6 +2,7 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.files.FileFailures;
@@ -30,16 +31,20 @@ public final class RecoveredBatches {
       throw new SynclineException(
           "the snapshot has unsent edits, which only a depot can pass on; recover a depot, or sync the snapshot's device and write it again");
     }
-    OwnStream stream =
-        new OwnStream(site.getCredentials(), new SecureRandom(), SyncSettings.DEFAULT);
+    OwnStreams streams =
+        new OwnStreams(site.getCredentials(), new SecureRandom(), SyncSettings.DEFAULT);
     BatchChecker checker = new BatchChecker(site.getControlStore(), site.getClock());
     try (StreamLog log = site.openLog()) {
       for (Path file : batchFiles) {
         try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
           ByteSource encoded =
               ByteSource.of(input.length(), (offset, length) -> readRange(input, offset, length));
-          checker.checkBatch(encoded, Batch.decode(encoded).header().siteId(), null);
-          log.callInTransaction(() -> stream.appendBatches(log, List.of(encoded)));
+          BatchHeader header =
+              checker.checkBatch(encoded, Batch.decode(encoded).header().siteId(), null);
+          log.callInTransaction(
+              () ->
+                  streams.appendBatches(
+                      log, List.of(new OwnStreams.CheckedBatch(header, encoded))));
         } catch (IOException e) {
           throw FileFailures.describeFailure("read", file, e);
         }

@@ -7,15 +7,21 @@ import io.syncline.sync.protocol.Pruner;
 import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.MigrationBases;
 import io.syncline.sync.wire.VectorCodec;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Truncates a depot's log where it is past retention and every other depot holds it.
+ * Truncates a depot's log where it is past retention and {@link ReplicatedOffsets enough depots}
+ * hold it. A depot that still lacks such a range returns by snapshot.
  *
  * <p>Depots publish what they hold as site records, but only about once a day and only once some
  * depot has ranges of half the retention age, so the cost per depot does not follow the traffic.
@@ -23,6 +29,15 @@ import org.slf4j.LoggerFactory;
 final class Retention {
   private static final Logger LOGGER = LoggerFactory.getLogger(Retention.class);
   private static final int MAX_CHECK_HEARTBEAT_COUNT = 60;
+
+  /**
+   * Depots publish what they hold once a period, so every range outlives its retention a little.
+   */
+  private static final int GRACE_PERIOD_COUNT = 4;
+
+  private static final long MIN_GRACE_MILLIS = Duration.ofDays(1).toMillis();
+  private static final String TOO_FEW_COPIES_PROBLEM =
+      "the log has outgrown its retention, because headquarters or too many depots lack its oldest entries; start the unreachable depots, or revoke those that are lost";
 
   private final NodeServices services;
   private final Gossip gossip;
@@ -34,9 +49,10 @@ final class Retention {
   private long truncateMillis;
   private long heartbeatCount;
   private boolean isWorking;
+  private boolean hasTooFewCopies;
 
   /** What the log says is to be done. The limit is empty if nothing can be truncated. */
-  private record Diagnostics(boolean isPublishing, VersionVector limit) {}
+  private record Diagnostics(boolean isPublishing, VersionVector limit, boolean hasTooFewCopies) {}
 
   /** Calls {@code truncationListener} after it has raised a floor. */
   Retention(NodeServices services, Gossip gossip, Runnable truncationListener) {
@@ -45,6 +61,11 @@ final class Retention {
     this.truncationListener = truncationListener;
     retentionMillis = services.getSettings().retentionMillis();
     periodMillis = Pruner.computePeriodMillis(retentionMillis);
+  }
+
+  /** Returns why the log grows beyond its retention, or null. */
+  @Nullable String getProblem() {
+    return hasTooFewCopies ? TOO_FEW_COPIES_PROBLEM : null;
   }
 
   /** Call once per heartbeat while the depot's clock is verified and it has caught up. */
@@ -66,10 +87,14 @@ final class Retention {
             .getLog()
             .submitRead(log -> readDiagnostics(log, heads, peerIds, truncates))
             .thenCompose(
-                diagnostics ->
-                    CompletableFuture.allOf(
-                        publishStoredOffsets(diagnostics, heads),
-                        truncateLog(diagnostics.limit())));
+                diagnostics -> {
+                  if (diagnostics.hasTooFewCopies() && !hasTooFewCopies) {
+                    LOGGER.warn(TOO_FEW_COPIES_PROBLEM);
+                  }
+                  hasTooFewCopies = diagnostics.hasTooFewCopies();
+                  return CompletableFuture.allOf(
+                      publishStoredOffsets(diagnostics, heads), truncateLog(diagnostics.limit()));
+                });
     Futures.handleOutcome(
         CompletableFuture.allOf(
                 work,
@@ -85,20 +110,37 @@ final class Retention {
     boolean isPublishing =
         log.getTruncator().hasRecordOlderThan(retentionMillis / 2)
             || log.getSiteRecords().hasRecord(SiteRecord.BodyCase.STORED_OFFSETS.getNumber());
-    if (!truncates || !log.getTruncator().hasRecordOlderThan(retentionMillis)) {
-      return new Diagnostics(isPublishing, new VersionVector());
+    boolean isOverdue =
+        log.getTruncator()
+            .hasRecordOlderThan(
+                retentionMillis + Math.max(MIN_GRACE_MILLIS, GRACE_PERIOD_COUNT * periodMillis));
+    if (!(truncates || isOverdue) || !log.getTruncator().hasRecordOlderThan(retentionMillis)) {
+      return new Diagnostics(isPublishing, new VersionVector(), false);
     }
     Map<Integer, SiteRecord> storedOffsets =
         FleetStatus.readRecords(log, SiteRecord.BodyCase.STORED_OFFSETS);
-    VersionVector limit = heads;
+    Map<Integer, VersionVector> offsetsByPeer = new TreeMap<>();
     for (int peerId : peerIds) {
       CompactVector held =
           StoredOffsets.readVerifiedVector(
               storedOffsets.getOrDefault(peerId, SiteRecord.getDefaultInstance()),
               services.getControl().getView());
-      limit = limit.intersectWith(VectorCodec.expandLowerBound(held, heads));
+      offsetsByPeer.put(peerId, VectorCodec.expandLowerBound(held, heads));
     }
-    return new Diagnostics(isPublishing, limit);
+    VersionVector limit = ReplicatedOffsets.computeTruncationLimit(heads, offsetsByPeer);
+    return new Diagnostics(
+        isPublishing,
+        truncates ? limit : new VersionVector(),
+        isOverdue && !coversOldestRecord(log, limit, heads));
+  }
+
+  private static boolean coversOldestRecord(
+      StreamLog log, VersionVector limit, VersionVector heads) {
+    return log.getLogStartOffsets().listMissing(heads).stream()
+        .min(Comparator.comparingLong(log.getReader()::getArrivalIndex))
+        .flatMap(oldest -> log.getReader().listRecords(oldest, 1).stream().findFirst())
+        .map(record -> record.getEndOffset() <= limit.getOffset(record.streamId()))
+        .orElse(true);
   }
 
   private CompletableFuture<Void> publishStoredOffsets(
@@ -131,7 +173,17 @@ final class Retention {
                 truncateMillis = services.getClock().getEpochMillis();
                 truncationListener.run();
               }
-            });
+            })
+        .thenCompose(
+            unused ->
+                services
+                    .getLog()
+                    .submitRead(
+                        log -> {
+                          new MigrationBases(services.getSite()).deleteExpiredBases(log);
+                          return true;
+                        }))
+        .thenAccept(unused -> {});
   }
 
   private boolean hasPeriodPassed(long sinceMillis) {

@@ -30,6 +30,7 @@ import io.syncline.sync.wire.ProtocolException;
 import io.syncline.sync.wire.VectorCodec;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -38,13 +39,18 @@ final class ServerSession implements Link.Listener {
   /** What the ranges queued for all devices may take, as long as the stored records are smaller. */
   private static final int MAX_TOTAL_RANGE_BYTES = 32 << 20;
 
-  /** Release 0.1.0 waits 120 heartbeats for the reply to a report. */
+  /** A device waits 120 heartbeats for the reply to a report. */
   private static final int UPGRADE_REMINDER_HEARTBEAT_COUNT = 100;
+
+  /** A loaded depot merges a third as fast as a device, and the snapshot takes time too. */
+  private static final int MIN_BACKLOG_PER_UNAPPLIED_ENTRY = 8;
 
   private final Depot depot;
   private final NodeServices services;
   private final Link link;
+  private final ServedPartitions partitions;
   private final RangeSender rangeSender;
+  private final DeliveryLag deliveryLag;
   private final RangeReceiver rangeReceiver;
   private final PushReceiver pushReceiver;
   private final Set<Long> relayedStreamIds = new HashSet<>();
@@ -59,16 +65,24 @@ final class ServerSession implements Link.Listener {
   private boolean isWatching;
   private boolean isInRound = true;
   private boolean isIsolationReported;
+  private boolean isPushOnly;
   private int reminderHeartbeatCount;
   private String upgradeRequest = "";
 
-  ServerSession(Depot depot, NodeServices services, Link link) {
+  ServerSession(Depot depot, NodeServices services, Link link, ServedPartitions partitions) {
+    this.partitions = partitions;
     this.depot = depot;
     this.services = services;
     this.link = link;
     rangeSender = new RangeSender(link, services, streamIds -> {});
+    deliveryLag = new DeliveryLag(rangeSender);
     rangeReceiver = new RangeReceiver(link, services, null, (encoded, stored, isOwn) -> {});
-    pushReceiver = depot.getIngestor().createReceiver(link.getPeer().siteId());
+    pushReceiver =
+        depot
+            .getIngestor()
+            .createReceiver(
+                link.getPeer().siteId(),
+                services.getControl().getView().getWritablePartitions(link.getPeer()));
   }
 
   /** Completes and sends {@code welcome}, which describes the present heads. */
@@ -79,13 +93,14 @@ final class ServerSession implements Link.Listener {
     if (hello.getMode() == Hello.Mode.DIGEST) {
       link.send(Message.newBuilder().setWelcome(welcome));
       link.continueWith(
-          depot.computeDigest(), digest -> link.send(Message.newBuilder().setDigest(digest)));
+          depot.computeDigest(services.getSubscription(link.getPeer())),
+          digest -> link.send(Message.newBuilder().setDigest(digest)));
       return;
     }
     completeMillis = depot.getGossip().computeCompleteMillis();
-    VersionVector heads = services.getLog().getHeads().createCopy();
-    boolean isOlder = link.getPeerVersion().isOlder();
-    if (isOlder) {
+    VersionVector heads = getServedHeads();
+    isPushOnly = isBelowFeatureLevel();
+    if (isPushOnly) {
       // A device that cannot load the named snapshot pulls nothing, and still pushes and reports.
       welcome.setSnapshotVersion(Integer.MAX_VALUE);
       // A refusal sends a watching device to the next depot at once, so it is not repeated at once.
@@ -94,7 +109,7 @@ final class ServerSession implements Link.Listener {
         reminderHeartbeatCount = UPGRADE_REMINDER_HEARTBEAT_COUNT;
       }
     }
-    List<Interval> backlog = isOlder ? List.of() : deviceVector.listMissing(heads);
+    List<Interval> backlog = isPushOnly ? List.of() : deviceVector.listMissing(heads);
     int siteId = link.getPeer().siteId();
     PullPlan.SnapshotUse snapshotUse = chooseSnapshotUse(hello, deviceVector);
     link.suspendUntil(
@@ -121,14 +136,24 @@ final class ServerSession implements Link.Listener {
                   return plan;
                 })
             .thenCombine(
+                services
+                    .getLog()
+                    .submitRead(depot.getClockMonitor().createFleetStepQuery(services.getSiteId())),
+                (plan, step) -> {
+                  welcome
+                      .setFleetStepMillis(step.stepMillis())
+                      .setFleetStepEndMillis(step.endMillis());
+                  return plan;
+                })
+            .thenCombine(
                 depot.getPublicationRecovery().findProblem().thenApply(welcome::setPullProblem),
                 (plan, unused) -> plan),
         plan -> {
           sendWelcome(welcome, plan, deviceVector);
           if (plan.isSnapshotNeeded() && hello.getIsSnapshotRequested()) {
-            depot.getSnapshotServer().prepareCatchUp(services.getApplier().getMergedEditCount());
+            prepareSnapshot();
           }
-          if (!plan.isSnapshotNeeded() && !isOlder) {
+          if (!plan.isSnapshotNeeded() && !isPushOnly) {
             startPull(hello, plan, backlog, heads);
           }
         });
@@ -144,10 +169,18 @@ final class ServerSession implements Link.Listener {
       rangeSender.omitOwnBatches();
     }
     rangeSender.sendIntervals(backlog);
-    forwardAdvances(heads.listMissing(services.getLog().getHeads()));
+    forwardAdvances(heads.listMissing(getServedHeads()));
     if (isWatching) {
-      initialHeads = services.getLog().getHeads().createCopy();
+      initialHeads = getServedHeads();
     }
+  }
+
+  private VersionVector getServedHeads() {
+    return partitions.restrictVector(services.getLog().getHeads());
+  }
+
+  private void prepareSnapshot() {
+    depot.getSnapshotServer().prepareCatchUp(services.getApplier().getMergedEditCount());
   }
 
   Link getLink() {
@@ -159,10 +192,18 @@ final class ServerSession implements Link.Listener {
     return isInRound;
   }
 
+  /** Returns the lag in heartbeats, unless the device is not watching or is in its first round. */
+  OptionalInt findLagHeartbeatCount() {
+    return isWatching && !isInRound
+        ? OptionalInt.of(deliveryLag.getHeartbeatCount())
+        : OptionalInt.empty();
+  }
+
   void forwardAdvances(List<Interval> advances) {
-    if (isWatching) {
+    if (isWatching && !partitions.isOutdated()) {
       rangeSender.appendIntervals(
           advances.stream()
+              .filter(advance -> partitions.containsStream(advance.streamId()))
               .map(advance -> advance.skipTo(initialHeads.getOffset(advance.streamId())))
               .filter(advance -> !advance.isEmpty())
               .toList());
@@ -177,6 +218,7 @@ final class ServerSession implements Link.Listener {
       case RANGE -> receiveRange(message);
       case UNAVAILABLE -> relayedStreamIds.removeAll(message.getUnavailable().getStreamIdsList());
       case NEXT_PART_EDIT_COUNT -> rangeSender.startNextPart(message.getNextPartEditCount());
+      case IS_SNAPSHOT_EXPECTED -> prepareSnapshot();
       case REPORT -> receiveReport(message);
       case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
       default -> throw ProtocolException.forUnexpectedMessage(message);
@@ -185,6 +227,17 @@ final class ServerSession implements Link.Listener {
 
   @Override
   public void onHeartbeat() {
+    if (partitions.isOutdated()) {
+      link.close(); // The device's next session changes its subscription.
+      return;
+    }
+    if (!isInRound) {
+      deliveryLag.runHeartbeat();
+    }
+    if (isWatching && isBelowFeatureLevel()) {
+      link.close(); // The level has risen, and the device's next session only pushes.
+      return;
+    }
     if (isWatching && isIsolationReported != depot.getGossip().isIsolated()) {
       isIsolationReported = !isIsolationReported;
       link.send(Message.newBuilder().setIsIsolated(isIsolationReported));
@@ -208,6 +261,10 @@ final class ServerSession implements Link.Listener {
     depot.logSessionEnd(link, failure);
   }
 
+  private boolean isBelowFeatureLevel() {
+    return !link.getPeerVersion().supportsLevel(services.getControl().getView().getFeatureLevel());
+  }
+
   private int chooseRangeBytes(PullPlan plan) {
     SyncSettings settings = services.getSettings();
     int byteCount =
@@ -218,7 +275,8 @@ final class ServerSession implements Link.Listener {
   }
 
   private PullPlan.SnapshotUse chooseSnapshotUse(Hello hello, VersionVector deviceVector) {
-    if (!isSnapshotUseful(hello, deviceVector)) {
+    // The size of a subscription's snapshot is unknown until it is written.
+    if (!partitions.isAll() || !isSnapshotUseful(hello, deviceVector)) {
       return PullPlan.SnapshotUse.EXCLUDED;
     }
     return hello.getIsSnapshotRequested()
@@ -226,20 +284,22 @@ final class ServerSession implements Link.Listener {
         : PullPlan.SnapshotUse.ALLOWED;
   }
 
-  /** A snapshot shortens the backlog only if {@code data.db} has most of it. */
+  /**
+   * A snapshot waits for this depot's merge of its log, so little of the backlog may be unapplied.
+   */
   private boolean isSnapshotUseful(Hello hello, VersionVector deviceVector) {
     Applier applier = services.getApplier();
+    long backlogEntryCount = deviceVector.countMissing(services.getLog().getHeads());
+    long unappliedEntryCount = backlogEntryCount - deviceVector.countMissing(applier.getApplied());
     return applier.getSchemaVersion() <= hello.getMaxSnapshotVersion()
         && applier.getProblem() == null
-        && 2 * deviceVector.countMissing(applier.getApplied())
-            > deviceVector.countMissing(services.getLog().getHeads());
+        && MIN_BACKLOG_PER_UNAPPLIED_ENTRY * unappliedEntryCount < backlogEntryCount;
   }
 
   private void sendWelcome(Welcome.Builder welcome, PullPlan plan, VersionVector deviceVector) {
-    acceptsPushes = depot.getClockMonitor().isWithinBounds();
+    acceptsPushes = depot.getClockMonitor().isTrusted();
     if (!acceptsPushes) {
-      welcome.setPushRefusal(
-          "the depot's clock is unconfirmed since its last reboot or clock step; correct it if it is wrong, connect another depot, sync other devices, or revoke the depots that are gone");
+      welcome.setPushRefusal(Readiness.UNTRUSTED_CLOCK_PROBLEM);
     }
     if (plan.isSnapshotNeeded()) {
       welcome
@@ -260,6 +320,11 @@ final class ServerSession implements Link.Listener {
             .toList();
     lost.forEach(interval -> relayedStreamIds.add(interval.streamId()));
     welcome.setBacklogByteCount(plan.backlogByteCount()).setRelay(VectorCodec.encodeFetch(lost));
+    if (!partitions.isAll()) {
+      welcome.setReceiptHeads(
+          VectorCodec.encodeHeads(
+              partitions.selectReceiptStreams(services.getLog().getHeads()).listHeads()));
+    }
     link.send(Message.newBuilder().setWelcome(welcome));
   }
 
@@ -305,7 +370,7 @@ final class ServerSession implements Link.Listener {
     int siteId = link.getPeer().siteId();
     Status.Builder status =
         copyStatus(report.getStatus()).setRelease(link.getPeerVersion().release());
-    if (link.getPeerVersion().isOlder()) {
+    if (isPushOnly) {
       upgradeRequest =
           Text.format(
               "upgrade Syncline on %s to %s or later to receive edits; %s",
@@ -319,7 +384,7 @@ final class ServerSession implements Link.Listener {
     if (report.getIsRoundEnd()) {
       isInRound = false;
       depot.getStatistics().recordRound(siteId, report.getStatus().getDurationMillis());
-    } else if (isWatching && rangeSender.isDrained()) {
+    } else if (isWatching && rangeSender.isDrained() && !partitions.isOutdated()) {
       completeMillis = depot.getGossip().computeCompleteMillis();
     }
     link.processMessage(
@@ -335,12 +400,12 @@ final class ServerSession implements Link.Listener {
   }
 
   private void answerReport() {
-    if (!link.getPeerVersion().isOlder()) {
+    if (!isPushOnly) {
       link.send(
           Message.newBuilder()
               .setReportReply(
                   ReportReply.newBuilder()
-                      .setReplicated(depot.getReplicatedVector())
+                      .setReplicated(depot.encodeReplicatedVector(partitions))
                       .setCompleteMillis(completeMillis)));
     } else if (reminderHeartbeatCount == 0) {
       requestUpgrade();

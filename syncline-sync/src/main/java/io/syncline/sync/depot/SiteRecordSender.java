@@ -16,6 +16,7 @@ final class SiteRecordSender {
   private long sentChangeId;
   private boolean hasChanges;
   private boolean isReading;
+  private boolean isInitialTransferSent;
 
   /** Later changes that came from the peer are not returned; earlier ones it may have lost. */
   private long initialChangeId = -1;
@@ -55,7 +56,9 @@ final class SiteRecordSender {
         FleetStatus.parseRecord(stored).ifPresent(records::addRecords);
       }
     }
-    if (records.getRecordsCount() > 0) {
+    records.setIsInitialTransferEnd(!isInitialTransferSent && sentChangeId >= initialChangeId);
+    isInitialTransferSent |= records.getIsInitialTransferEnd();
+    if (records.getRecordsCount() > 0 || records.getIsInitialTransferEnd()) {
       link.send(Message.newBuilder().setSiteRecords(records));
     }
     hasChanges |= sentChangeId < page.lastChangeId();

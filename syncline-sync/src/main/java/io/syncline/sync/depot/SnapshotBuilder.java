@@ -1,22 +1,38 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.partition.Subscription;
+import io.syncline.storage.DroppedValueEraser;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.SnapshotRanges;
-import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
+import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.site.MigrationBases;
+import io.syncline.sync.snapshot.SnapshotProto.Erasure;
+import io.syncline.sync.snapshot.SnapshotSource;
+import io.syncline.sync.snapshot.SnapshotSource.Variant;
 import io.syncline.sync.wire.ClockStepDetector;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a depot's snapshots. The depot's own edits enter one only by way of its stream: so their
  * clock was checked, and the snapshot's vector names them.
  */
-final class SnapshotBuilder {
+final class SnapshotBuilder implements SnapshotSource {
+  /** Devices that joined before the previous period of this length share a snapshot. */
+  private static final long SHARING_PERIOD_MILLIS = Duration.ofDays(45).toMillis();
+
   /**
    * An application that never pauses leaves no moment at which all its edits are logged and
    * applied. After this many attempts, edits that are sealed suffice; they are logged before the
@@ -36,18 +52,74 @@ final class SnapshotBuilder {
     this.worker = worker;
   }
 
-  CompletableFuture<Void> writeSnapshot(Path file) {
+  @Override
+  public CompletableFuture<Variant> selectVariant(
+      SiteIdentity site, int maxSchemaVersion, Erasure erasure) {
+    Subscription subscription = services.getSubscription(site);
+    int appliedVersion = services.getApplier().getSchemaVersion();
+    int pinnedVersion = maxSchemaVersion < appliedVersion ? Math.max(0, maxSchemaVersion) : 0;
+    if (pinnedVersion == 0 && erasure.getSchemaVersion() <= 0) {
+      return CompletableFuture.completedFuture(
+          new Variant(0, new SnapshotFilter(0, 0, subscription)));
+    }
+    SnapshotFilter requested =
+        new SnapshotFilter(
+            erasure.getSchemaVersion(), Math.max(0, erasure.getClock()), subscription);
+    long sharedMillis =
+        (services.getClock().getEpochMillis() / SHARING_PERIOD_MILLIS - 1) * SHARING_PERIOD_MILLIS;
+    boolean isDepot = site.role().isDepot();
+    return worker.submit(
+        replica -> {
+          services.getSite().installMigrations(replica);
+          ReplicaSchema schema = replica.getSchema();
+          if (pinnedVersion != 0) {
+            new MigrationBases(services.getSite())
+                .checkAvailable(replica, pinnedVersion, site.siteId());
+            return new Variant(
+                pinnedVersion, requested.limitToVersion(pinnedVersion).normalizeFilter(schema));
+          }
+          SnapshotFilter filter =
+              (erasure.getAcceptsEarlierVersion()
+                      ? requested.limitToVersion(schema.getVersion())
+                      : requested)
+                  .normalizeFilter(schema);
+          return new Variant(0, isDepot ? filter : filter.extendTo(sharedMillis, schema));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> writeSnapshot(Variant variant, Path file) {
+    SnapshotFilter filter = variant.filter();
+    if (variant.pinnedVersion() != 0) {
+      return worker
+          .execute(
+              replica ->
+                  new MigrationBases(services.getSite())
+                      .writeSnapshot(replica, variant.pinnedVersion(), filter, file))
+          .thenAccept(unused -> {});
+    }
     depot.getSnapshotServer().serveChangedRows(services.getSite()::openLog);
     return depot
         .getReadiness()
         .awaitClockCheck()
-        .thenCompose(unused -> runAttempt(file, 0))
+        .thenCompose(unused -> runAttempt(file, filter, 0))
         .thenCompose(unused -> depot.getLocalWriter().flushEdits())
-        .thenCompose(unused -> addRanges(file, depot.getGossip().computeReplicatedVector()))
+        .thenCompose(
+            unused ->
+                worker.submit(
+                    replica ->
+                        Optional.of(filter)
+                            .filter(present -> present.erasedVersion() > 0)
+                            .map(
+                                present ->
+                                    DroppedValueEraser.createBatchTest(
+                                        present, replica.getSchema()))))
+        .thenCompose(isOmitted -> addRanges(file, isOmitted.orElse(null)))
         .thenAccept(unused -> {});
   }
 
-  private CompletableFuture<Boolean> runAttempt(Path file, int attemptIndex) {
+  private CompletableFuture<Boolean> runAttempt(
+      Path file, SnapshotFilter filter, int attemptIndex) {
     if (attemptIndex == MAX_ATTEMPT_COUNT) {
       throw new SynclineException(
           depot.getLocalWriter().isRunning()
@@ -65,34 +137,26 @@ final class SnapshotBuilder {
                 worker.submit(
                     replica ->
                         seals
-                            ? sealAndWrite(replica, file, clockSteps)
-                            : isLogged(replica) && tryWriteFile(replica, file)))
+                            ? sealAndWrite(replica, file, filter, clockSteps)
+                            : isLogged(replica) && tryWriteFile(replica, file, filter)))
         .thenCompose(
             isWritten ->
                 isWritten
                     ? CompletableFuture.completedFuture(true)
-                    : runAttempt(file, attemptIndex + 1));
+                    : runAttempt(file, filter, attemptIndex + 1));
   }
 
   private VersionVector selectOwnHeads() {
-    VersionVector ownHeads = new VersionVector();
-    services
-        .getLog()
-        .getHeads()
-        .getOffsets()
-        .forEach(
-            (streamId, offset) ->
-                ownHeads.setOffset(
-                    streamId, StreamIds.getDepotId(streamId) == services.getSiteId() ? offset : 0));
-    return ownHeads;
+    return services.getLog().getHeads().selectDepotStreams(services.getSiteId());
   }
 
-  private CompletableFuture<Boolean> addRanges(Path file, VersionVector replicated) {
+  private CompletableFuture<Boolean> addRanges(Path file, @Nullable Predicate<Batch> isOmitted) {
+    VersionVector replicated = depot.getGossip().computeReplicatedVector();
     return services
         .getLog()
         .submitRead(
             log -> {
-              SnapshotRanges.addRanges(file, log, replicated, services.getClock());
+              SnapshotRanges.addRanges(file, log, replicated, isOmitted, services.getClock());
               return true;
             });
   }
@@ -102,14 +166,16 @@ final class SnapshotBuilder {
         && replica.getSealedBatches().listMissing(replica.getAppliedVector(), 0, 1).isEmpty();
   }
 
-  private boolean sealAndWrite(Replica replica, Path file, ClockStepDetector clockSteps) {
+  private boolean sealAndWrite(
+      Replica replica, Path file, SnapshotFilter filter, ClockStepDetector clockSteps) {
     replica.sealEdits(clockSteps::checkNoStep);
-    return tryWriteFile(replica, file);
+    return tryWriteFile(replica, file, filter);
   }
 
-  private boolean tryWriteFile(Replica replica, Path file) {
+  private boolean tryWriteFile(Replica replica, Path file, SnapshotFilter filter) {
     return replica.tryWriteSnapshot(
         file,
+        filter,
         (source, target) -> {
           services.getSite().getFileCopier().copyDatabase(source, target);
           DurableFiles.restrictFileMode(target);

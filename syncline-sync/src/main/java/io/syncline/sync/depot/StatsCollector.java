@@ -87,6 +87,7 @@ final class StatsCollector {
         depot.getProblem(),
         depot.getDevices().size(),
         gossip.countConnectedDepots(),
+        depot.streamWatcherLags().max().orElse(0) * services.getSettings().heartbeatMillis(),
         logSize.retainedByteCount(),
         logSize.unappliedByteCount(),
         services.getLog().getHeads().getStreamIds().size(),

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -24,10 +25,14 @@ import java.nio.file.attribute.AclEntryType;
 import java.nio.file.attribute.AclFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
+import java.nio.file.attribute.UserPrincipalNotFoundException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,6 +43,9 @@ public final class DurableFiles {
   /** The number is the id of the process that writes the file. */
   private static final Pattern TEMPORARY_NAME =
       Pattern.compile("\\.syncline-([0-9]{1,18})-[0-9]+\\.tmp");
+
+  private static final int MAX_MOVE_ATTEMPT_COUNT = 100;
+  private static final long MOVE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private DurableFiles() {}
 
@@ -155,7 +163,7 @@ public final class DurableFiles {
   /** Moves a complete {@code temporaryFile} to {@code file}, durably. */
   public static void publishFile(Path temporaryFile, Path file) throws IOException {
     syncFile(temporaryFile);
-    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    moveAtomically(temporaryFile, file);
     syncDirectory(getParentDirectory(file));
   }
 
@@ -165,8 +173,23 @@ public final class DurableFiles {
       syncFile(file);
     }
     syncDirectory(temporaryDirectory);
-    Files.move(temporaryDirectory, directory, ATOMIC_MOVE);
+    moveAtomically(temporaryDirectory, directory);
     syncDirectory(getParentDirectory(directory));
+  }
+
+  /** On Windows a rename fails while another process, such as a virus scanner, has a file open. */
+  private static void moveAtomically(Path source, Path target) throws IOException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        Files.move(source, target, ATOMIC_MOVE);
+        return;
+      } catch (FileSystemException e) {
+        if (isPosix(target) || attemptCount == MAX_MOVE_ATTEMPT_COUNT) {
+          throw e;
+        }
+        LockSupport.parkNanos(MOVE_RETRY_NANOS);
+      }
+    }
   }
 
   private static void syncFile(Path file) throws IOException {
@@ -214,12 +237,8 @@ public final class DurableFiles {
     AclFileAttributeView view = Files.getFileAttributeView(path, AclFileAttributeView.class);
     if (!isPosix(path) && view != null) {
       // The files of an elevated process belong to the Administrators group, not to its user.
-      UserPrincipal user =
-          path.getFileSystem()
-              .getUserPrincipalLookupService()
-              .lookupPrincipalByName(System.getProperty("user.name"));
       view.setAcl(
-          Stream.of(view.getOwner(), user)
+          Stream.concat(Stream.of(view.getOwner()), findCurrentUser(path).stream())
               .distinct()
               .map(
                   principal ->
@@ -230,6 +249,18 @@ public final class DurableFiles {
                           .setFlags(flags)
                           .build())
               .toList());
+    }
+  }
+
+  /** Returns empty for a service of LocalSystem, whose user.name, COMPUTER$, names no account. */
+  private static Optional<UserPrincipal> findCurrentUser(Path path) throws IOException {
+    try {
+      return Optional.of(
+          path.getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName(System.getProperty("user.name")));
+    } catch (UserPrincipalNotFoundException e) {
+      return Optional.empty();
     }
   }
 

@@ -1,6 +1,8 @@
 package io.syncline.sync.integrity;
 
 import com.google.protobuf.ByteString;
+import io.syncline.core.util.FeatureLevel;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.wire.ComparisonReply;
@@ -27,12 +29,14 @@ final class ComparisonConnection implements Link.Listener {
   private static final int MAX_SILENT_MERGE_HEARTBEAT_COUNT = 15;
   private static final int MAX_WAITING_HEARTBEAT_COUNT = 120;
   private static final int MAX_RETRY_COUNT = 10;
-  private static final int MIN_FRAGMENT_PROTOCOL_VERSION = 3;
 
   private final NodeServices services;
   private final Link link;
   private final PeriodicTask heartbeats;
-  private final CompletableFuture<Void> handshake;
+
+  /** Completes with the vector to which those of requests are relative. */
+  private final CompletableFuture<VersionVector> handshake;
+
   private CompletableFuture<ComparisonReply> reply = new CompletableFuture<>();
   private ByteString history = ByteString.EMPTY;
   private ByteString fragments = ByteString.EMPTY;
@@ -55,7 +59,16 @@ final class ComparisonConnection implements Link.Listener {
             () ->
                 link.runHeartbeat(
                     awaitsMerge ? MAX_SILENT_MERGE_HEARTBEAT_COUNT : MAX_SILENT_HEARTBEAT_COUNT));
-    handshake = outbound.getResult().thenRun(() -> link.setListener(this));
+    handshake =
+        outbound
+            .getResult()
+            .thenApply(
+                agreement -> {
+                  link.setListener(this);
+                  return link.getPeerVersion().supportsLevel(FeatureLevel.LEVEL_4)
+                      ? agreement.sentVector()
+                      : new VersionVector();
+                });
   }
 
   /** Sets whether the depot merges the edits that this site has applied before it answers. */
@@ -73,7 +86,7 @@ final class ComparisonConnection implements Link.Listener {
    * with it and its reply. Fails with {@link PostponedException} if the depot does not answer it.
    */
   <T> CompletableFuture<Map.Entry<T, ComparisonReply>> exchangeContents(
-      LongFunction<CompletableFuture<T>> reader, Function<T, ComparisonRequest> encoder) {
+      LongFunction<CompletableFuture<T>> reader, Function<T, VersionedRequest> encoder) {
     long assumedClock = collectedClock;
     return reader
         .apply(assumedClock)
@@ -90,8 +103,17 @@ final class ComparisonConnection implements Link.Listener {
 
   /** Fails with {@link PostponedException} if the depot does not answer {@code request}. */
   CompletableFuture<ComparisonReply> sendRequest(ComparisonRequest request) {
+    return sendAfterHandshake(base -> request);
+  }
+
+  CompletableFuture<ComparisonReply> sendRequest(VersionedRequest request) {
+    return sendAfterHandshake(request::encodeRequest);
+  }
+
+  private CompletableFuture<ComparisonReply> sendAfterHandshake(
+      Function<VersionVector, ComparisonRequest> encoder) {
     return handshake
-        .thenCompose(unused -> sendRequest(request, MAX_RETRY_COUNT))
+        .thenCompose(base -> sendRequest(encoder.apply(base), MAX_RETRY_COUNT))
         .exceptionally(
             failure -> {
               throw new PostponedException(
@@ -127,12 +149,12 @@ final class ComparisonConnection implements Link.Listener {
   }
 
   private void sendFrames(ComparisonRequest request) {
-    boolean canFragment = link.getProtocolVersion() >= MIN_FRAGMENT_PROTOCOL_VERSION;
+
     ComparisonRequest sent =
-        request.toBuilder().setAcceptsFragments(canFragment).setAwaitsMerge(awaitsMerge).build();
+        request.toBuilder().setAcceptsFragments(true).setAwaitsMerge(awaitsMerge).build();
     if (!ComparisonMessages.exceedsFrame(sent)) {
       sendFrame(sent);
-    } else if (canFragment) {
+    } else {
       ComparisonMessages.forEachFragment(
           sent,
           (fragment, isContinued) ->
@@ -141,8 +163,6 @@ final class ComparisonConnection implements Link.Listener {
                       .setFragment(fragment)
                       .setIsContinued(isContinued)
                       .build()));
-    } else {
-      throw new PostponedException("a key exceeds the size that the depot's release can compare");
     }
   }
 

@@ -202,7 +202,7 @@ final class ComparisonMessages {
     }
     return ComparisonRequest.newBuilder()
         .setSchemaVersion(replica.getSchema().getVersion())
-        .putAllApplied(replica.getAppliedVector())
+        .addAllPartitionNames(replica.getSubscription().getNames())
         .setCollectedClock(
             Math.max(depotCollectedClock, RowVersion.readCollectedClock(replica.getDatabase())));
   }

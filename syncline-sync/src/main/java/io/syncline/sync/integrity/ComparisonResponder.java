@@ -1,18 +1,20 @@
 package io.syncline.sync.integrity;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.Envelope;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowState;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.integrity.ContentScanner;
-import io.syncline.storage.integrity.HeldValues;
+import io.syncline.storage.integrity.DisputedValueStore;
+import io.syncline.storage.integrity.ExcludedRowHashes;
 import io.syncline.storage.integrity.RowContents;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.integrity.ScanPosition;
-import io.syncline.storage.integrity.UnsettledRows;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamLog;
@@ -47,8 +49,10 @@ final class ComparisonResponder {
   private final StreamLog log;
   private final RowVotes votes;
   private final SiteIdentity peer;
+  private final Subscription subscription;
   private final int depotCount;
   private final ComparisonRequest request;
+  private final VersionVector peerApplied;
   private final ComparisonReply.Builder reply = ComparisonReply.newBuilder();
   private final List<RowRepair> repairs = new ArrayList<>();
   private final List<RowReference> disputedRows = new ArrayList<>();
@@ -70,14 +74,17 @@ final class ComparisonResponder {
       StreamLog log,
       RowVotes votes,
       SiteIdentity peer,
+      Subscription subscription,
       int depotCount,
-      ComparisonRequest request) {
+      VersionedRequest request) {
+    this.subscription = subscription;
     this.replica = replica;
     this.log = log;
     this.votes = votes;
     this.peer = peer;
     this.depotCount = depotCount;
-    this.request = request;
+    this.request = request.message();
+    peerApplied = request.applied();
   }
 
   Answer answerRequest() {
@@ -123,22 +130,24 @@ final class ComparisonResponder {
                 }
               }
             })
+        .setSubscription(subscription)
         .scanRange(replica.getSchema().getCatalog(), start, end, Long.MAX_VALUE);
     Arrays.stream(sums).forEach(reply::addBucketSums);
     if (canPeerVote()) {
       votes
           .streamOpenRows(peer)
+          .filter(this::isSubscribed)
           .forEach(row -> listRow(ComparisonMessages.encodeReference(row), reply::addDisputedRows));
     }
   }
 
   private void answerRows(List<ComparedRow> rows) {
-    UnsettledRows unsettled = readUnsettledRows(tableId -> true);
+    ExcludedRowHashes unsettled = readUnsettledRows(tableId -> true);
     Map<RowReference, RowState> loggedWrites =
         readLoggedWrites(rows.stream().map(ComparisonMessages::decodeReference).toList());
     for (int index = 0; index < rows.size() && !isListFull(); index++) {
       RowReference row = ComparisonMessages.decodeReference(rows.get(index));
-      if (unsettled.containsRow(row)) {
+      if (!isSubscribed(row) || unsettled.containsRow(row)) {
         reply.addRows(ComparedRow.newBuilder().setIsExcluded(true));
       } else {
         answerRow(row, rows.get(index), Objects.requireNonNull(loggedWrites.get(row)));
@@ -170,7 +179,7 @@ final class ComparisonResponder {
       return;
     }
     boolean exceedsFrame = answer.getVersion().isEmpty();
-    if (exceedsFrame && request.getAcceptsFragments()) {
+    if (exceedsFrame) {
       ComparisonMessages.addMissingValues(answer, version, peerRow);
     }
     decideRow(version, peerRow, loggedWrites, answer);
@@ -200,7 +209,7 @@ final class ComparisonResponder {
           loggedValues.removeOverwrittenCells(
               datedWrites, peerVersion.keepEqualClock(version, collectedClock));
       // A value that this depot holds can have reached the peer in its snapshot.
-      HeldValues heldValues = new HeldValues(replica.getDatabase());
+      DisputedValueStore heldValues = new DisputedValueStore(replica.getDatabase());
       answer.setIsConfirmed(
           peer.role().isDepot()
               || contents.resultsFrom(
@@ -255,10 +264,13 @@ final class ComparisonResponder {
       VersionVector start = log.getReader().findRecentStart(MAX_SEARCHED_LOG_BYTES, log.getHeads());
       start.advanceTo(log.getLogStartOffsets());
       // The rows of the edits that the peer lacks are excluded from the comparison.
-      VersionVector applied = new VersionVector(replica.getAppliedVector());
+      VersionVector applied = replica.getAppliedVector().restrictTo(subscription);
       List<Interval> intervals = start.listMissing(applied);
-      isSearchComplete = new VersionVector().covers(start) && log.getHeads().covers(applied);
+      isSearchComplete =
+          new VersionVector().covers(start.restrictTo(subscription))
+              && log.getHeads().covers(applied);
       streamBatches(intervals)
+          .map(Envelope::unwrapRelease)
           .forEach(
               batch -> {
                 searchedHashes.add(batch.hash());
@@ -276,13 +288,15 @@ final class ComparisonResponder {
   }
 
   /** Adds the rows of the edits that the depot has applied and the peer has not. */
-  private UnsettledRows readUnsettledRows(IntPredicate isTableCompared) {
-    VersionVector applied = new VersionVector(replica.getAppliedVector());
-    VersionVector peerApplied = new VersionVector(request.getAppliedMap());
+  private ExcludedRowHashes readUnsettledRows(IntPredicate isTableCompared) {
+    VersionVector applied = replica.getAppliedVector().restrictTo(subscription);
+
     List<Interval> lead = peerApplied.listMissing(applied);
     if (replica.getSchema().getVersion() != request.getSchemaVersion()
         || !replica.getSchema().findDrift().isEmpty()) {
       throw new PostponedException("the depot has another schema");
+    } else if (!request.getPartitionNamesList().equals(subscription.getNames())) {
+      throw new PostponedException("this site's subscription has changed; sync first");
     } else if (request.getCollectedClock() < reply.getCollectedClock()) {
       throw new PostponedException("the depot has collected more row clocks");
     } else if (!applied.covers(peerApplied)) {
@@ -295,7 +309,8 @@ final class ComparisonResponder {
                     || gap.endOffset() > log.getHeadOffset(gap.streamId()))) {
       throw new PostponedException("this site is behind the depot's log");
     }
-    UnsettledRows unsettled = new UnsettledRows(isTableCompared);
+    ExcludedRowHashes unsettled = new ExcludedRowHashes(isTableCompared);
+    unsettled.setSubscription(subscription);
     unsettled.addUnsentEdits(
         replica.getDatabase(),
         replica.getOutbox(),
@@ -314,6 +329,12 @@ final class ComparisonResponder {
     return Stream.generate(() -> Optional.ofNullable(cursor.readNextBatch()))
         .takeWhile(Optional::isPresent)
         .map(logged -> Batch.decode(logged.orElseThrow().encoded()));
+  }
+
+  private boolean isSubscribed(RowReference row) {
+    return subscription.isAll()
+        || subscription.containsRow(
+            replica.getSchema().getCatalog().getTable(row.tableId()), row.key());
   }
 
   private boolean canPeerVote() {

@@ -4,13 +4,13 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.ScanPosition;
+import io.syncline.sync.control.DepotInfo;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.protocol.wire.ComparisonReply;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.security.Role;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +18,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
- * Compares the suspect rows and then each due part. Confined to the event loop; use an instance
- * once.
+ * Compares the suspect rows, each due part, the {@link PendingRanges} and the {@link RepairedRows}.
+ * Confined to the event loop; use an instance once.
  */
 final class ComparisonRun {
   /**
@@ -40,7 +39,10 @@ final class ComparisonRun {
   private final StructureCheck structure;
   private final Resolution resolution;
   private final boolean awaitsMerge;
-  private final List<Supplier<ComparisonConnection>> depots = new ArrayList<>();
+  private final List<Address> depots;
+  private final PendingRanges pendingRanges;
+  private final RepairedRows repairedRows;
+  private final Set<Address> postponingDepots = new HashSet<>();
   private final Map<Address, ComparisonConnection> connections = new LinkedHashMap<>();
   private final CompletableFuture<Void> end = new CompletableFuture<>();
   private long comparedByteCount;
@@ -54,6 +56,8 @@ final class ComparisonRun {
       StorageWorker<Replica> reader,
       RepairWriter writer,
       ComparisonSchedule schedule,
+      PendingRanges pendingRanges,
+      RepairedRows repairedRows,
       List<Address> addresses,
       Resolution resolution,
       boolean awaitsMerge) {
@@ -64,10 +68,9 @@ final class ComparisonRun {
     this.resolution = resolution;
     this.awaitsMerge = awaitsMerge;
     structure = new StructureCheck(services, reader);
-    addresses.stream()
-        .distinct()
-        .limit(MAX_DEPOT_COUNT)
-        .forEach(address -> depots.add(() -> getConnection(address)));
+    this.pendingRanges = pendingRanges;
+    this.repairedRows = repairedRows;
+    depots = addresses.stream().distinct().limit(MAX_DEPOT_COUNT).toList();
   }
 
   long getComparedByteCount() {
@@ -77,7 +80,7 @@ final class ComparisonRun {
   /** Fails with {@link PostponedException} if the first depot stops answering. */
   CompletableFuture<Void> start(Set<RowReference> suspectRows, boolean isPartDue) {
     Futures.handleOutcome(
-        reconcileRows(suspectRows), unused -> continueRun(isPartDue), this::handleFailure);
+        reconcileRows(suspectRows, depots), unused -> continueRun(isPartDue), this::handleFailure);
     return end.whenComplete(
         (unused, failure) -> connections.values().forEach(ComparisonConnection::close));
   }
@@ -89,9 +92,19 @@ final class ComparisonRun {
   private void continueRun(boolean isPartDue) {
     if (isPartDue && !end.isDone()) {
       Futures.handleOutcome(
-          comparePart(schedule.getPosition()), this::continueRun, this::handleFailure);
+          comparePart(schedule.getPosition(), ScanPosition.END, depots)
+              .thenCompose(
+                  part ->
+                      part.isEmpty()
+                          ? CompletableFuture.completedFuture(true)
+                          : finishPart(part.get())),
+          this::continueRun,
+          this::handleFailure);
     } else {
-      end.complete(null);
+      Futures.handleOutcome(
+          comparePendingRanges().thenCompose(unused -> compareRepairedRows()),
+          end::complete,
+          this::handleFailure);
     }
   }
 
@@ -112,10 +125,11 @@ final class ComparisonRun {
         end::completeExceptionally);
   }
 
-  /** Completes with whether another part is due. A part is repeated until it needs no repair. */
-  private CompletableFuture<Boolean> comparePart(ScanPosition start) {
+  /** Completes with empty if the part needed a repair, and must be compared again. */
+  private CompletableFuture<Optional<LocalPart>> comparePart(
+      ScanPosition start, ScanPosition limit, List<Address> peers) {
     long initialRepairCount = writer.getRepairedRowCount();
-    return exchangePart(start)
+    return exchangePart(start, limit, peers)
         .thenCompose(
             exchange -> {
               LocalPart part = exchange.getKey();
@@ -124,40 +138,79 @@ final class ComparisonRun {
                   .thenCompose(
                       hasRebuiltIndex ->
                           hasRebuiltIndex
-                              ? CompletableFuture.completedFuture(true)
-                              : findDifferingRows(part, exchange.getValue())
-                                  .thenCompose(this::reconcileRows)
-                                  .thenCompose(
+                              ? CompletableFuture.completedFuture(Optional.empty())
+                              : findDifferingRows(part, exchange.getValue(), peers)
+                                  .thenCompose(rows -> reconcileRows(rows, peers))
+                                  .thenApply(
                                       unused ->
                                           writer.getRepairedRowCount() > initialRepairCount
-                                              ? CompletableFuture.completedFuture(true)
-                                              : finishPart(part)));
+                                              ? Optional.empty()
+                                              : Optional.of(part)));
+            });
+  }
+
+  private CompletableFuture<Void> compareRepairedRows() {
+    return tryEachDepot(
+        repairedRows.selectNextDepots(),
+        depot ->
+            reconcileRows(repairedRows.getRows(), List.of(depot))
+                .thenRun(() -> repairedRows.recordComparison(depot)));
+  }
+
+  private CompletableFuture<Void> tryEachDepot(
+      List<Address> addresses, Function<Address, CompletableFuture<Void>> comparison) {
+    CompletableFuture<Void> work = CompletableFuture.completedFuture(null);
+    for (Address depot : addresses) {
+      work =
+          work.thenCompose(unused -> comparison.apply(depot))
+              .exceptionally(
+                  failure -> {
+                    PostponedException.checkPostponed(failure);
+                    postponingDepots.add(depot);
+                    return null;
+                  });
+    }
+    return work;
+  }
+
+  private CompletableFuture<Void> comparePendingRanges() {
+    return tryEachDepot(pendingRanges.listDepots(), this::comparePendingRanges);
+  }
+
+  private CompletableFuture<Void> comparePendingRanges(Address depot) {
+    PendingRanges.ScanRange range = pendingRanges.findNextRange(depot).orElse(null);
+    if (range == null || postponingDepots.contains(depot)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return comparePart(range.start(), range.end(), List.of(depot))
+        .thenCompose(
+            part -> {
+              part.ifPresent(compared -> pendingRanges.advanceRange(depot, compared.end()));
+              return comparePendingRanges(depot);
             });
   }
 
   private CompletableFuture<Map.Entry<LocalPart, ComparisonReply>> exchangePart(
-      ScanPosition start) {
+      ScanPosition start, ScanPosition limit, List<Address> peers) {
     LongFunction<CompletableFuture<LocalPart>> partReader =
         collectedClock ->
-            reader.submit(replica -> LocalPart.readPart(replica, start, collectedClock));
-    return depots.isEmpty()
+            reader.submit(replica -> LocalPart.readPart(replica, start, limit, collectedClock));
+    return peers.isEmpty()
         ? partReader
             .apply(0)
             .thenApply(part -> Map.entry(part, ComparisonReply.getDefaultInstance()))
-        : depots.get(0).get().exchangeContents(partReader, LocalPart::request);
+        : getConnection(peers.get(0)).exchangeContents(partReader, LocalPart::request);
   }
 
   private CompletableFuture<Set<RowReference>> findDifferingRows(
-      LocalPart part, ComparisonReply reply) {
+      LocalPart part, ComparisonReply reply, List<Address> peers) {
     Set<RowReference> rows = new TreeSet<>();
     reply.getDisputedRowsList().forEach(row -> rows.add(ComparisonMessages.decodeReference(row)));
-    long bucketBits = depots.isEmpty() ? 0 : part.findDifferingBuckets(reply);
+    long bucketBits = peers.isEmpty() ? 0 : part.findDifferingBuckets(reply);
     if (bucketBits == 0) {
       return CompletableFuture.completedFuture(rows);
     }
-    return depots
-        .get(0)
-        .get()
+    return getConnection(peers.get(0))
         .sendRequest(part.createListRequest(bucketBits))
         .thenApply(
             listing -> {
@@ -166,31 +219,32 @@ final class ComparisonRun {
             });
   }
 
-  private CompletableFuture<Void> reconcileRows(Set<RowReference> rows) {
-    return depots.isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : new RowReconciler(reader, writer, depots, findHeadquarters(), resolution)
-            .reconcileRows(rows);
+  private CompletableFuture<Void> reconcileRows(Set<RowReference> rows, List<Address> peers) {
+    if (peers.isEmpty() || rows.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<DepotInfo> otherDepots =
+        services.getControl().getView().getDepots().stream()
+            .filter(depot -> depot.identity().siteId() != services.getSiteId())
+            .toList();
+    return new RowReconciler(reader, writer, this::getConnection, otherDepots, resolution)
+        .reconcileRows(rows, peers, pendingRanges.listDepots());
   }
 
-  private Optional<Supplier<ComparisonConnection>> findHeadquarters() {
-    return services.getControl().getView().getDepots().stream()
-        .filter(
-            depot ->
-                depot.identity().role() == Role.HEADQUARTERS
-                    && depot.identity().siteId() != services.getSiteId())
-        .flatMap(depot -> Stream.ofNullable(depot.address()))
-        .findFirst()
-        .map(address -> () -> getConnection(address));
-  }
-
+  /** Completes with whether another part is due. */
   private CompletableFuture<Boolean> finishPart(LocalPart part) {
     comparedByteCount += part.byteCount();
-    return reader.submit(
-        replica -> {
-          schedule.recordPart(part);
-          return schedule.isPartDue();
-        });
+    if (!depots.isEmpty()) {
+      pendingRanges.addPart(part, depots.get(0));
+    }
+    return comparePendingRanges()
+        .thenCompose(
+            unused ->
+                reader.submit(
+                    replica -> {
+                      schedule.recordPart(part);
+                      return schedule.isPartDue();
+                    }));
   }
 
   private ComparisonConnection getConnection(Address address) {

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ComparisonSchedule {
   /** A pass takes this long, so that a site that syncs on working days completes one each week. */
-  private static final long PASS_MILLIS = Duration.ofDays(4).toMillis();
+  static final long PASS_MILLIS = Duration.ofDays(4).toMillis();
 
   /** A replica that is a single part is compared this often, and after each round. */
   private static final long MIN_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();

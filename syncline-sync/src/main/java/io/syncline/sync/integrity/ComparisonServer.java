@@ -12,11 +12,15 @@ import io.syncline.sync.protocol.wire.ComparisonRequest;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.site.MigrationBases;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.ProtocolException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,16 @@ public final class ComparisonServer {
   private final ContentComparer comparer;
   private final LongSupplier roundCount;
   private final StorageWorker<Readers> worker;
+
+  /** Advancing a base can take minutes, which no other request must wait for. */
+  private final StorageWorker<Replica> baseWorker;
+
+  /** Nor for a scan of the log. */
+  private final StorageWorker<Replica> searchWorker;
+
+  /** The links that await a scan of the log. */
+  private final Set<Link> searchingLinks = new HashSet<>();
+
   private final RowVotes votes = new RowVotes();
   private int queuedRequestCount;
   private long fragmentByteCount;
@@ -73,6 +87,8 @@ public final class ComparisonServer {
     this.services = services;
     this.comparer = comparer;
     this.roundCount = roundCount;
+    baseWorker = services.createReplicaWorker("base-server");
+    searchWorker = services.createReplicaWorker("log-search");
     worker =
         new StorageWorker<>(
             services.getEnvironment().createWorker("comparison-server"),
@@ -86,8 +102,8 @@ public final class ComparisonServer {
         || queuedRequestCount >= MAX_QUEUED_REQUEST_COUNT;
   }
 
-  /** Takes over a link whose handshake has succeeded. */
-  public void addSession(Link link) {
+  /** Takes over a link whose handshake has succeeded, and the vector of its Hello. */
+  public void addSession(Link link, VersionVector helloVector) {
     link.setListener(
         new Link.Listener() {
           private ByteString fragments = ByteString.EMPTY;
@@ -99,7 +115,11 @@ public final class ComparisonServer {
             }
             ComparisonRequest request = message.getComparisonRequest();
             if (request.getFragment().isEmpty()) {
-              sendAnswer(link, request, 0);
+              sendAnswer(
+                  link,
+                  VersionedRequest.decodeRequest(
+                      request, helloVector, services.getLog().getHeads()),
+                  0);
               return;
             }
             fragments = fragments.concat(request.getFragment());
@@ -112,7 +132,18 @@ public final class ComparisonServer {
                   ComparisonMessages.parseFragments(ComparisonRequest.parser(), fragments);
               int byteCount = fragments.size();
               fragments = ByteString.EMPTY;
-              sendAnswer(link, assembled, byteCount);
+              sendAnswer(
+                  link,
+                  VersionedRequest.decodeRequest(
+                      assembled, helloVector, services.getLog().getHeads()),
+                  byteCount);
+            }
+          }
+
+          @Override
+          public void onHeartbeat() {
+            if (searchingLinks.contains(link)) { // An empty part restarts the peer's timeout.
+              sendPart(link, ComparisonReply.newBuilder().setIsContinued(true));
             }
           }
 
@@ -124,18 +155,24 @@ public final class ComparisonServer {
   }
 
   public CompletableFuture<Boolean> close() {
-    return worker.close();
+    return worker
+        .close()
+        .thenCombine(baseWorker.close(), Boolean::logicalAnd)
+        .thenCombine(searchWorker.close(), Boolean::logicalAnd);
   }
 
   /**
    * Subtracts {@code reservedByteCount} from {@link #fragmentByteCount} once the answer is
    * computed.
    */
-  private void sendAnswer(Link link, ComparisonRequest request, int reservedByteCount) {
+  private void sendAnswer(Link link, VersionedRequest request, int reservedByteCount) {
     BiConsumer<Object, Throwable> release =
         (answer, failure) -> fragmentByteCount -= reservedByteCount;
-    if (request.hasHistoryQuery()) {
-      answerHistoryQuery(link, request.getHistoryQuery(), release);
+    if (request.message().hasHistoryQuery()) {
+      answerHistoryQuery(link, request.message(), release);
+      return;
+    } else if (request.message().hasLostWriteQuery()) {
+      answerLostWriteQuery(link, request, release);
       return;
     }
     link.suspendUntil(
@@ -145,12 +182,7 @@ public final class ComparisonServer {
         reply -> {
           if (!ComparisonMessages.exceedsFrame(reply)) {
             link.send(Message.newBuilder().setComparisonReply(reply));
-          } else if (!request.getAcceptsFragments()) {
-            sendPart(
-                link,
-                ComparisonReply.newBuilder()
-                    .setPostponement(
-                        "a key exceeds the size that this site's release can compare"));
+
           } else if (fragmentedLink != null
               && fragmentedLink.isOpen()
               && !fragmentedLink.isWritable()) {
@@ -173,9 +205,10 @@ public final class ComparisonServer {
   }
 
   /** After a failed merge, the answer is a postponement. */
-  private CompletableFuture<Boolean> awaitMerge(ComparisonRequest request) {
-    VersionVector peerApplied = new VersionVector(request.getAppliedMap());
-    return request.getAwaitsMerge() && !services.getApplier().getApplied().covers(peerApplied)
+  private CompletableFuture<Boolean> awaitMerge(VersionedRequest request) {
+    VersionVector peerApplied = request.applied();
+    return request.message().getAwaitsMerge()
+            && !services.getApplier().getApplied().covers(peerApplied)
         ? services.getApplier().awaitApplied(peerApplied).exceptionally(failure -> false)
         : CompletableFuture.completedFuture(true);
   }
@@ -186,31 +219,71 @@ public final class ComparisonServer {
 
   /** A round waits for the answer, so it is never postponed. */
   private void answerHistoryQuery(
-      Link link, ByteString query, BiConsumer<Object, Throwable> onComputed) {
+      Link link, ComparisonRequest request, BiConsumer<Object, Throwable> onComputed) {
+    Function<Replica, byte[]> responder =
+        replica ->
+            HistoryQuery.answerQuery(
+                request.getHistoryQuery().toByteArray(),
+                services.getSubscription(link.getPeer()),
+                replica.getDatabase(),
+                replica.getSchema(),
+                replica.getOutbox());
+    int siteId = link.getPeer().siteId();
+    CompletableFuture<byte[]> answer =
+        request.getPinnedVersion() == 0
+            ? worker.submit(readers -> responder.apply(readers.replica()))
+            : baseWorker.submit(
+                replica ->
+                    new MigrationBases(services.getSite())
+                        .tryReadPinnedReplica(
+                            replica, request.getPinnedVersion(), siteId, responder)
+                        .orElseGet(() -> responder.apply(replica)));
+    link.suspendUntil(answer.whenComplete(onComputed), history -> sendHistory(link, history));
+  }
+
+  private void answerLostWriteQuery(
+      Link link, VersionedRequest request, BiConsumer<Object, Throwable> onComputed) {
+    int siteId = link.getPeer().siteId();
+    Function<Replica, ComparisonReply> responder =
+        replica ->
+            replica
+                .getDatabase()
+                .callInSnapshot(
+                    () ->
+                        LostWriteFetcher.answerRequest(
+                            services.getSite(),
+                            replica,
+                            siteId,
+                            services.getSubscription(link.getPeer()),
+                            request));
+
+    searchingLinks.add(link);
     link.suspendUntil(
-        worker
-            .submit(
-                readers ->
-                    HistoryQuery.answerQuery(
-                        query.toByteArray(),
-                        readers.replica().getDatabase(),
-                        readers.replica().getSchema(),
-                        readers.replica().getOutbox()))
-            .whenComplete(onComputed),
-        history -> {
-          for (int start = 0; start < history.length; start += HISTORY_PART_BYTES) {
-            int length = Math.min(HISTORY_PART_BYTES, history.length - start);
-            ComparisonReply.Builder part =
-                ComparisonReply.newBuilder()
-                    .setHistory(ByteString.copyFrom(history, start, length))
-                    .setIsContinued(start + length < history.length);
-            sendPart(link, part);
+        awaitMerge(request)
+            .thenCompose(unused -> searchWorker.submit(responder))
+            .whenComplete(onComputed.andThen((reply, failure) -> searchingLinks.remove(link))),
+        reply -> {
+          if (reply.getHistory().isEmpty()) {
+            sendPart(link, reply.toBuilder());
+          } else {
+            sendHistory(link, reply.getHistory().toByteArray());
           }
         });
   }
 
+  private static void sendHistory(Link link, byte[] history) {
+    for (int start = 0; start < history.length; start += HISTORY_PART_BYTES) {
+      int length = Math.min(HISTORY_PART_BYTES, history.length - start);
+      ComparisonReply.Builder part =
+          ComparisonReply.newBuilder()
+              .setHistory(ByteString.copyFrom(history, start, length))
+              .setIsContinued(start + length < history.length);
+      sendPart(link, part);
+    }
+  }
+
   private CompletableFuture<ComparisonReply> answerRequest(
-      SiteIdentity peer, ComparisonRequest request) {
+      SiteIdentity peer, VersionedRequest request) {
     if (isBusy()) {
       return CompletableFuture.completedFuture(
           ComparisonReply.newBuilder().setPostponement("the depot is busy").build());
@@ -225,7 +298,13 @@ public final class ComparisonServer {
         .submit(
             readers ->
                 new ComparisonResponder(
-                        readers.replica(), readers.log(), votes, peer, depotCount, request)
+                        readers.replica(),
+                        readers.log(),
+                        votes,
+                        peer,
+                        services.getSubscription(peer),
+                        depotCount,
+                        request)
                     .answerRequest())
         .thenCompose(
             answer -> {

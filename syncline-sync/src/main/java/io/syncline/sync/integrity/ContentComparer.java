@@ -2,20 +2,22 @@ package io.syncline.sync.integrity;
 
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.schema.Catalog;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.Differences;
-import io.syncline.storage.integrity.HeldValues;
+import io.syncline.storage.integrity.DisputedValueStore;
+import io.syncline.storage.integrity.ExcludedRowHashes;
 import io.syncline.storage.integrity.RowReference;
-import io.syncline.storage.integrity.UnsettledRows;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.PeriodicTask;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.site.SiteWarnings;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +30,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,13 +44,17 @@ public final class ContentComparer {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContentComparer.class);
   private static final int POLL_HEARTBEAT_COUNT = 5;
   private static final int POLLS_PER_RUN = 12;
+  private static final int MAX_POLLED_ROW_COUNT = 32;
 
   private final NodeServices services;
   private final StorageWorker<Replica> reader;
   private final RepairWriter writer;
   private final ComparisonSchedule schedule;
+  private final PendingRanges pendingRanges = new PendingRanges();
+  private final RepairedRows repairedRows = new RepairedRows();
   private final Set<RowReference> suspectRows = new TreeSet<>();
   private CompletableFuture<?> lastRun = CompletableFuture.completedFuture(null);
+  private List<Address> requiredDepots = List.of();
   private @Nullable ComparisonRun run;
   private @Nullable PeriodicTask poll;
   private @Nullable String loggedProblem;
@@ -98,6 +106,11 @@ public final class ContentComparer {
                 lastRun = compareDueParts(depots, false);
               });
     }
+  }
+
+  /** Makes later runs compare each part with {@code depots} too, however late those answer. */
+  public void setRequiredDepots(List<Address> depots) {
+    requiredDepots = depots;
   }
 
   /** Compares what is due with the first of {@code depots}. The others decide differences. */
@@ -190,6 +203,7 @@ public final class ContentComparer {
         lastRun
             .handle((unused, failure) -> true)
             .thenCompose(unused -> checkClocksAfterFailedMigration())
+            .thenCompose(unused -> updateRepairedRows())
             .thenCompose(
                 unused ->
                     services
@@ -198,12 +212,13 @@ public final class ContentComparer {
                             replica -> {
                               acquireSchedule(replica);
                               schedule.recordPosition(replica);
-                              hasHeldValues = !new HeldValues(replica.getDatabase()).isEmpty();
+                              hasHeldValues =
+                                  !new DisputedValueStore(replica.getDatabase()).isEmpty();
                               boolean isDue = isPartDue.getAsBoolean();
                               return Map.entry(
                                   isDue || repeatsUnresolved
                                       ? readSuspectRows(replica)
-                                      : new TreeSet<RowReference>(),
+                                      : readFirstUnresolvedRows(replica),
                                   isDue || schedule.isFullPassDue());
                             }))
             .thenCompose(
@@ -211,6 +226,27 @@ public final class ContentComparer {
             .whenComplete(this::logOutcome);
     lastRun = result;
     return result;
+  }
+
+  /** Reads the listed repairs, because {@code compare} makes some in another process. */
+  private CompletableFuture<Void> updateRepairedRows() {
+    if (requiredDepots.isEmpty() || services.getSite().getIdentity().role() != Role.HEADQUARTERS) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long sinceMillis = services.getClock().getEpochMillis() - ComparisonSchedule.PASS_MILLIS;
+    FleetView view = services.getControl().getView();
+    List<Address> depots =
+        view.listServedDepotIds().stream()
+            .flatMap(siteId -> Stream.ofNullable(view.findAddress(siteId)))
+            .toList();
+    return services
+        .getReplica()
+        .submit(
+            replica ->
+                new Differences(replica.getDatabase())
+                    .readRepairTimes(
+                        replica.getSchema().getCatalog(), sinceMillis, RepairedRows.MAX_ROW_COUNT))
+        .thenAccept(times -> repairedRows.updateRows(times, depots));
   }
 
   /** Corrupt row clocks can be the cause. Each process checks once per schema version. */
@@ -240,8 +276,18 @@ public final class ContentComparer {
       boolean awaitsMerge,
       Set<RowReference> rows,
       boolean isPartDue) {
+    pendingRanges.setDepots(requiredDepots);
     ComparisonRun started =
-        new ComparisonRun(services, reader, writer, schedule, depots, resolution, awaitsMerge);
+        new ComparisonRun(
+            services,
+            reader,
+            writer,
+            schedule,
+            pendingRanges,
+            repairedRows,
+            depots,
+            resolution,
+            awaitsMerge);
     run = started;
     if (isClosed) {
       started.cancel();
@@ -294,6 +340,14 @@ public final class ContentComparer {
     }
   }
 
+  /** Each poll repeats these, so that a listing ends soon after the other site's repair. */
+  private static Set<RowReference> readFirstUnresolvedRows(Replica replica) {
+    return new Differences(replica.getDatabase())
+        .listUnresolved(replica.getSchema().getCatalog()).stream()
+            .limit(replica.getSchema().findDrift().isEmpty() ? MAX_POLLED_ROW_COUNT : 0)
+            .collect(Collectors.toCollection(TreeSet::new));
+  }
+
   private Set<RowReference> readSuspectRows(Replica replica) {
     Database database = replica.getDatabase();
     Catalog catalog = replica.getSchema().getCatalog();
@@ -301,7 +355,7 @@ public final class ContentComparer {
     try {
       if (replica.getSchema().findDrift().isEmpty()) {
         rows.addAll(
-            database.callInSnapshot(() -> UnsettledRows.listBlockingRows(database, catalog)));
+            database.callInSnapshot(() -> ExcludedRowHashes.listBlockingRows(database, catalog)));
       }
     } catch (MalformedDataException e) {
       schedule.requestFullPass(); // The pass discards and restores corrupt row clocks.

@@ -1,16 +1,19 @@
 package io.syncline.sync.integrity;
 
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
-import io.syncline.storage.integrity.HeldValues;
+import io.syncline.storage.integrity.DisputedValueStore;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.protocol.StorageWorker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Applies the user's decision to the {@link HeldValues}, or without one updates their listing. */
+/**
+ * Applies the user's decision to the {@link DisputedValueStore}, or without one updates their
+ * listing.
+ */
 record HeldValueResolver(
     StorageWorker<Replica> reader, RepairWriter writer, Resolution resolution) {
   CompletableFuture<Void> resolveRows() {
@@ -30,7 +33,7 @@ record HeldValueResolver(
   }
 
   private List<RowReference> listDueRows(Replica replica) {
-    HeldValues heldValues = new HeldValues(replica.getDatabase());
+    DisputedValueStore heldValues = new DisputedValueStore(replica.getDatabase());
     if (!replica.getSchema().findDrift().isEmpty()) {
       return List.of();
     }
@@ -53,7 +56,7 @@ record HeldValueResolver(
 
   /** {@link Resolution#KEEP_SITE} for another row must not spread a value that a log refutes. */
   private RowRepair.Action chooseAction(Replica replica, RowReference row) {
-    boolean isUnresolved = new HeldValues(replica.getDatabase()).isUnresolved(row);
+    boolean isUnresolved = new DisputedValueStore(replica.getDatabase()).isUnresolved(row);
     if (resolution == (isUnresolved ? Resolution.KEEP_SITE : Resolution.KEEP_HELD)) {
       return RowRepair.Action.REPLICATE_HELD;
     }

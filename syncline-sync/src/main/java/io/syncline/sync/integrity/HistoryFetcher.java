@@ -4,14 +4,17 @@ import com.google.protobuf.ByteString;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
+import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.wire.ComparisonRequest;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.security.SiteIdentity;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,6 +35,10 @@ import org.slf4j.LoggerFactory;
  * rows from a depot with a longer history. Confined to the event loop.
  */
 public final class HistoryFetcher {
+  /** How to apply late edits whose row clocks headquarters has lost. Their author has kept them. */
+  public static final String LOST_HISTORY_REMEDY =
+      "sync the edits' author, run 'syncline snapshot DIR FILE' there and 'syncline recover DIR FILE' at headquarters; or restore a backup of headquarters";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(HistoryFetcher.class);
   private static final int MAX_SOURCE_COUNT = 4;
 
@@ -44,6 +51,7 @@ public final class HistoryFetcher {
 
   private final NodeServices services;
   private final @Nullable Address preferredAddress;
+  private final LostWriteFetcher lostWriteFetcher;
   private CompletableFuture<Optional<String>> run =
       CompletableFuture.completedFuture(Optional.empty());
   private @Nullable ComparisonConnection connection;
@@ -60,11 +68,18 @@ public final class HistoryFetcher {
   private int repeatCount;
   private boolean isClosed;
   private boolean isMigrationOnly;
+  private boolean isHeadquartersQueried;
+  private boolean isSnapshotNeeded;
+  private Set<Hash> retriedHashes = Set.of();
+
+  /** Not 0 while queries ask for the base of this schema version. */
+  private int pinnedVersion;
 
   /** Asks {@code preferredAddress} first, then headquarters, then other depots. */
   public HistoryFetcher(NodeServices services, @Nullable Address preferredAddress) {
     this.services = services;
     this.preferredAddress = preferredAddress;
+    lostWriteFetcher = new LostWriteFetcher(services);
   }
 
   /**
@@ -88,7 +103,12 @@ public final class HistoryFetcher {
    */
   public CompletableFuture<Optional<String>> applyLateBatches() {
     if (run.isDone()) {
-      run = listAwaitingHashes().thenCompose(this::startRun).thenApply(this::finishRun);
+      run =
+          listAwaitingHashes()
+              .thenCompose(this::startRun)
+              .thenCompose(this::retryPostponedBatches)
+              .thenCompose(this::fetchLostWrites)
+              .thenApply(this::finishRun);
     }
     return run;
   }
@@ -102,6 +122,13 @@ public final class HistoryFetcher {
   /** Returns the result of the last {@link #applyLateBatches} that has completed. */
   public Optional<String> getProblem() {
     return problem;
+  }
+
+  /**
+   * Returns whether headquarters has merged the awaiting batches, and no source has their clocks.
+   */
+  public boolean needsSnapshot() {
+    return isSnapshotNeeded && problem.isPresent();
   }
 
   /** Call once per heartbeat while the site stays connected. */
@@ -118,6 +145,7 @@ public final class HistoryFetcher {
 
   public void close() {
     isClosed = true;
+    lostWriteFetcher.close();
     if (connection != null) {
       connection.close();
     }
@@ -129,6 +157,60 @@ public final class HistoryFetcher {
     }
     initialHashes = initialHashes.isEmpty() ? hashes : initialHashes;
     return fetchFromSources(listSources(), new ArrayList<>());
+  }
+
+  /**
+   * A pinned site postpones a batch whose deciding timestamp a later schema version has dropped or
+   * replaced. Only a base at headquarters can still have it.
+   */
+  private CompletableFuture<Optional<String>> retryPostponedBatches(Optional<String> result) {
+    int version = services.getApplier().getSchemaVersion();
+    FleetView view = services.getControl().getView();
+    Address address = view.findAddress(SiteIdentity.HEADQUARTERS_SITE_ID);
+    if (result.isPresent()
+        || isMigrationOnly
+        || isClosed
+        || address == null
+        || version >= view.getSchemaVersion()) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return listPostponedHashes(version)
+        .thenCompose(
+            hashes ->
+                retriedHashes.containsAll(hashes)
+                    ? CompletableFuture.completedFuture(result)
+                    : fetchFromBase(address, version, hashes));
+  }
+
+  /** Ends with an ordinary run, which postpones again whatever the base has not decided. */
+  private CompletableFuture<Optional<String>> fetchFromBase(
+      Address address, int version, Set<Hash> hashes) {
+    retriedHashes = hashes;
+    initialHashes = hashes;
+    pinnedVersion = version;
+    return services
+        .getReplica()
+        .execute(
+            replica ->
+                new QuarantinedBatchStore(replica.getDatabase()).resumePostponedBatches(version))
+        .thenCompose(unused -> fetchFromSources(List.of(address), new ArrayList<>()))
+        .whenComplete((unused, failure) -> pinnedVersion = 0)
+        .thenCompose(unused -> listAwaitingHashes())
+        .thenCompose(this::startRun);
+  }
+
+  private CompletableFuture<Set<Hash>> listPostponedHashes(int version) {
+    return services
+        .getReplica()
+        .submit(
+            replica ->
+                new QuarantinedBatchStore(replica.getDatabase()).listPostponedHashes(version));
+  }
+
+  private CompletableFuture<Optional<String>> fetchLostWrites(Optional<String> result) {
+    return isMigrationOnly
+        ? CompletableFuture.completedFuture(result)
+        : lostWriteFetcher.fetchIfDue(this::listSources).thenApply(unused -> result);
   }
 
   private Optional<String> finishRun(Optional<String> result) {
@@ -179,11 +261,15 @@ public final class HistoryFetcher {
       return CompletableFuture.completedFuture(
           Optional.of(
               Text.format(
-                  "received edits are older than this site's row clocks, and stay in the quarantine until a depot sends those; check that headquarters is reachable, and sync again (%s)",
+                  "received edits are older than the timestamps that this site keeps, so they stay in the quarantine until a depot sends their rows' timestamps; check that headquarters is reachable, and sync again (%s)",
                   failures.isEmpty() ? "no other depot serves" : String.join("; ", failures))));
     }
     ComparisonConnection opened = new ComparisonConnection(services, sources.get(0));
     connection = opened;
+    isHeadquartersQueried =
+        sources
+            .get(0)
+            .equals(services.getControl().getView().findAddress(SiteIdentity.HEADQUARTERS_SITE_ID));
     return restoreBatches(opened)
         .whenComplete((unused, failure) -> opened.close())
         .thenApply(unused -> Optional.<String>empty())
@@ -233,7 +319,11 @@ public final class HistoryFetcher {
         .submit(replica -> ByteString.copyFrom(restoration.createQuery()))
         .thenCompose(
             query ->
-                source.sendRequest(ComparisonRequest.newBuilder().setHistoryQuery(query).build()))
+                source.sendRequest(
+                    ComparisonRequest.newBuilder()
+                        .setHistoryQuery(query)
+                        .setPinnedVersion(pinnedVersion)
+                        .build()))
         .thenCompose(
             reply ->
                 services
@@ -258,9 +348,14 @@ public final class HistoryFetcher {
                       awaitReplay()
                           .thenCompose(
                               hashes -> awaitEdits(source, restoration, retryCount, hashes));
-                  case SOURCE_COLLECTED ->
-                      throw new PostponedException(
-                          "it has collected them too; if it is headquarters, restore its backup, or run 'syncline quarantine DIR --release' there to let these edits win");
+                  case SOURCE_COLLECTED, SOURCE_MERGED -> {
+                    isSnapshotNeeded |=
+                        outcome == HistoryRestoration.Outcome.SOURCE_MERGED
+                            && isHeadquartersQueried;
+                    throw new PostponedException(
+                        "that depot has deleted those timestamps too; if it is headquarters, "
+                            + LOST_HISTORY_REMEDY);
+                  }
                 });
   }
 

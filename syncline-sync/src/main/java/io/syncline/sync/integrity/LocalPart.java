@@ -2,12 +2,13 @@ package io.syncline.sync.integrity;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.schema.Catalog;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.ContentScanner;
+import io.syncline.storage.integrity.ExcludedRowHashes;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.ScanPosition;
-import io.syncline.storage.integrity.UnsettledRows;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.ComparedPart;
 import io.syncline.sync.protocol.wire.ComparedRow;
 import io.syncline.sync.protocol.wire.ComparisonReply;
@@ -30,11 +31,12 @@ record LocalPart(
     ScanPosition end,
     long byteCount,
     List<ContentScanner.Entry> entries,
-    ComparisonRequest request) {
+    VersionedRequest request) {
   static final long MAX_BYTES = 8 << 20;
 
-  /** Reads the part after {@code start} from one read snapshot. */
-  static LocalPart readPart(Replica replica, ScanPosition start, long depotCollectedClock) {
+  /** Reads the part after {@code start}, at most up to {@code limit}, from one read snapshot. */
+  static LocalPart readPart(
+      Replica replica, ScanPosition start, ScanPosition limit, long depotCollectedClock) {
     Database database = replica.getDatabase();
     return database.callInSnapshot(
         () -> {
@@ -44,10 +46,12 @@ record LocalPart(
           List<ContentScanner.Entry> entries = new ArrayList<>();
           ContentScanner scanner =
               new ContentScanner(database, request.getCollectedClock(), entries::add);
-          ScanPosition end = scanner.scanRange(catalog, start, ScanPosition.END, MAX_BYTES);
-          UnsettledRows unsettled =
-              new UnsettledRows(tableId -> tableId >= start.tableId() && tableId <= end.tableId());
-          unsettled.addUnsentEdits(database, replica.getOutbox(), catalog, request.getAppliedMap());
+          ScanPosition end = scanner.scanRange(catalog, start, limit, MAX_BYTES);
+          ExcludedRowHashes unsettled =
+              new ExcludedRowHashes(
+                  tableId -> tableId >= start.tableId() && tableId <= end.tableId());
+          VersionVector applied = replica.getAppliedVector();
+          unsettled.addUnsentEdits(database, replica.getOutbox(), catalog, applied);
           unsettled.addHeldBatches(database);
           if (!unsettled.isComplete()) {
             throw new PostponedException("this site has too many unsent or held edits");
@@ -57,7 +61,12 @@ record LocalPart(
                   .setStart(ByteString.copyFrom(start.encode()))
                   .setEnd(ByteString.copyFrom(end.encode()))
                   .addAllExcludedRowHashes(unsettled.getRowHashes()));
-          return new LocalPart(start, end, scanner.getByteCount(), entries, request.build());
+          return new LocalPart(
+              start,
+              end,
+              scanner.getByteCount(),
+              entries,
+              new VersionedRequest(request.build(), applied));
         });
   }
 
@@ -72,10 +81,10 @@ record LocalPart(
         .sum();
   }
 
-  ComparisonRequest createListRequest(long bucketBits) {
-    return request.toBuilder()
-        .setPart(request.getPart().toBuilder().setListedBuckets(bucketBits))
-        .build();
+  VersionedRequest createListRequest(long bucketBits) {
+    ComparisonRequest.Builder message = request.message().toBuilder();
+    message.setPart(message.getPart().toBuilder().setListedBuckets(bucketBits));
+    return new VersionedRequest(message.build(), request.applied());
   }
 
   /** Returns the rows of the entries that only this part or only the list in {@code reply} has. */
@@ -95,7 +104,8 @@ record LocalPart(
   }
 
   private Stream<ContentScanner.Entry> streamEntries(ComparisonReply reply) {
-    Set<Long> excludedHashes = new HashSet<>(request.getPart().getExcludedRowHashesList());
+    Set<Long> excludedHashes =
+        new HashSet<>(request.message().getPart().getExcludedRowHashesList());
     excludedHashes.addAll(reply.getExcludedRowHashesList());
     return entries.stream().filter(entry -> !excludedHashes.contains(entry.rowHash()));
   }

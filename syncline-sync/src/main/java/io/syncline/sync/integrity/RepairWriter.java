@@ -1,9 +1,9 @@
 package io.syncline.sync.integrity;
 
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.merge.MergeResult;
-import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.protocol.NodeServices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -4,23 +4,26 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.integrity.ExcludedRowHashes;
 import io.syncline.storage.integrity.RowContents;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
-import io.syncline.storage.integrity.UnsettledRows;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.DepotInfo;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.protocol.wire.ComparedRow;
 import io.syncline.sync.protocol.wire.ComparedRows;
 import io.syncline.sync.protocol.wire.ComparisonRequest;
-import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares single rows with one depot after another, until each row is equal, repaired or has no
  * depot left to ask. Confined to the event loop; use an instance once.
+ *
+ * <p>A difference ends only by a repair, or when headquarters or the depot that differed agrees.
+ * Any other depot can have the same damage as this site. Headquarters suffices because the depot
+ * that differed compares the row with it too.
  */
 final class RowReconciler {
   private static final int MAX_REQUEST_ROW_COUNT = 5_000;
@@ -44,11 +51,19 @@ final class RowReconciler {
 
   private final StorageWorker<Replica> reader;
   private final RepairWriter writer;
-  private final List<Supplier<ComparisonConnection>> depots;
-  private final Optional<Supplier<ComparisonConnection>> headquarters;
+  private final Function<Address, ComparisonConnection> connector;
+  private final List<DepotInfo> otherDepots;
   private final Resolution resolution;
 
   private final Map<RowReference, Dispute> disputes = new TreeMap<>();
+  private final Map<Address, Set<RowReference>> askedRowsByDepot = new HashMap<>();
+  private final Set<RowReference> rowsEqualAtHeadquarters = new HashSet<>();
+
+  /**
+   * For each listed row on which only other depots have agreed, the depot that the listing names.
+   */
+  private final Map<RowReference, String> awaitedDepotNames = new TreeMap<>();
+
   private long disputedByteCount;
 
   /**
@@ -64,35 +79,46 @@ final class RowReconciler {
    * This site's versions of some rows.
    *
    * @param consumedCount how many of the requested rows were read or excluded
-   * @param unresolvedRows the rows that are listed as unresolved
+   * @param unresolvedRows the result of {@link Differences#readUnresolvedSiteNames}
    */
   private record LocalRows(
       List<RowVersion> versions,
       int consumedCount,
-      Set<RowReference> unresolvedRows,
-      ComparisonRequest request) {}
+      Map<RowReference, String> unresolvedRows,
+      VersionedRequest request) {}
 
   RowReconciler(
       StorageWorker<Replica> reader,
       RepairWriter writer,
-      List<Supplier<ComparisonConnection>> depots,
-      Optional<Supplier<ComparisonConnection>> headquarters,
+      Function<Address, ComparisonConnection> connector,
+      List<DepotInfo> otherDepots,
       Resolution resolution) {
-    this.headquarters = headquarters;
     this.reader = reader;
     this.writer = writer;
-    this.depots = depots;
+    this.connector = connector;
+    this.otherDepots = otherDepots;
     this.resolution = resolution;
   }
 
-  /** Fails with {@link PostponedException} only if the first depot does not answer. */
-  CompletableFuture<Void> reconcileRows(Collection<RowReference> rows) {
-    CompletableFuture<Void> work = askDepot(depots.get(0), List.copyOf(rows));
-    for (Supplier<ComparisonConnection> depot : depots.subList(1, depots.size())) {
+  /**
+   * Compares every row with the first of {@code depots} and with {@code requiredDepots}. Fails with
+   * {@link PostponedException} only if that first depot does not answer.
+   */
+  CompletableFuture<Void> reconcileRows(
+      Collection<RowReference> rows, List<Address> depots, List<Address> requiredDepots) {
+    askedRowsByDepot.put(depots.get(0), new HashSet<>(rows));
+    CompletableFuture<Void> work = askDepot(depots.get(0), List.copyOf(rows), resolution);
+    for (Address depot : depots) {
       work = work.thenCompose(unused -> tryAskDepot(depot, disputes.keySet()));
     }
-    if (headquarters.isPresent()) {
-      work = work.thenCompose(unused -> tryAskDepot(headquarters.get(), listRowsForHeadquarters()));
+    for (Address depot : requiredDepots) {
+      work = work.thenCompose(unused -> tryAskDepot(depot, rows));
+    }
+    for (DepotInfo depot : otherDepots) {
+      Address address = depot.address();
+      if (address != null) {
+        work = work.thenCompose(unused -> tryAskDepot(address, listAwaitedRows(depot.identity())));
+      }
     }
     return work.thenCompose(
         unused ->
@@ -103,21 +129,28 @@ final class RowReconciler {
                     .toList()));
   }
 
-  private List<RowReference> listRowsForHeadquarters() {
-    return disputes.entrySet().stream()
-        .filter(entry -> entry.getValue().depot().role() != Role.HEADQUARTERS)
-        .map(Map.Entry::getKey)
-        .toList();
+  /** Returns the open differences that an agreement of {@code depot} would end. */
+  private List<RowReference> listAwaitedRows(SiteIdentity depot) {
+    return depot.role() == Role.HEADQUARTERS
+        ? Stream.concat(disputes.keySet().stream(), awaitedDepotNames.keySet().stream()).toList()
+        : awaitedDepotNames.keySet().stream()
+            .filter(row -> depot.name().equals(awaitedDepotNames.get(row)))
+            .toList();
   }
 
-  private CompletableFuture<Void> tryAskDepot(
-      Supplier<ComparisonConnection> depot, Collection<RowReference> rows) {
-    return askDepot(depot, List.copyOf(rows))
-        .exceptionallyCompose(
-            failure ->
-                Futures.unwrapFailure(failure) instanceof PostponedException
-                    ? CompletableFuture.completedFuture(null)
-                    : CompletableFuture.failedFuture(failure));
+  /** Omits the rows that {@code depot} was asked for. The user has not chosen its values. */
+  private CompletableFuture<Void> tryAskDepot(Address depot, Collection<RowReference> rows) {
+    Set<RowReference> askedRows =
+        askedRowsByDepot.computeIfAbsent(depot, unused -> new HashSet<>());
+    return askDepot(
+            depot,
+            rows.stream().filter(askedRows::add).toList(),
+            resolution == Resolution.KEEP_DEPOT ? Resolution.AUTOMATIC : resolution)
+        .exceptionally(
+            failure -> {
+              PostponedException.checkPostponed(failure);
+              return null;
+            });
   }
 
   /**
@@ -137,11 +170,11 @@ final class RowReconciler {
   }
 
   private CompletableFuture<Void> askDepot(
-      Supplier<ComparisonConnection> depot, List<RowReference> rows) {
+      Address depot, List<RowReference> rows, Resolution resolution) {
     if (rows.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    ComparisonConnection connection = depot.get();
+    ComparisonConnection connection = connector.apply(depot);
     return connection
         .exchangeContents(
             collectedClock ->
@@ -161,7 +194,8 @@ final class RowReconciler {
                         local,
                         local.versions().get(index),
                         answers.get(index),
-                        connection.getDepot())
+                        connection.getDepot(),
+                        resolution)
                     .ifPresent(repairs::add);
               }
               List<RowReference> remainingRows =
@@ -173,24 +207,49 @@ final class RowReconciler {
                       .toList();
               return writer
                   .applyRepairs(repairs)
-                  .thenCompose(unused -> askDepot(depot, remainingRows));
+                  .thenCompose(unused -> askDepot(depot, remainingRows, resolution));
             });
   }
 
+  /** Returns whether the agreement of {@code depot} ends the listing of {@code row}. */
+  private boolean recordAgreement(
+      RowReference row, SiteIdentity depot, @Nullable String listedSiteName) {
+    if (depot.role() == Role.HEADQUARTERS && isOtherDepot(depot.name())) {
+      rowsEqualAtHeadquarters.add(row);
+      disputes.remove(row);
+    } else if (listedSiteName != null
+        && !listedSiteName.equals(depot.name())
+        && isOtherDepot(listedSiteName)) {
+      awaitedDepotNames.put(row, listedSiteName);
+      return false;
+    }
+    awaitedDepotNames.remove(row);
+    return listedSiteName != null && !disputes.containsKey(row);
+  }
+
+  private boolean isOtherDepot(String name) {
+    return otherDepots.stream().anyMatch(depot -> depot.identity().name().equals(name));
+  }
+
   private Optional<RowRepair> decideRow(
-      LocalRows local, RowVersion version, ComparedRow answer, SiteIdentity depot) {
+      LocalRows local,
+      RowVersion version,
+      ComparedRow answer,
+      SiteIdentity depot,
+      Resolution resolution) {
     String depotName = depot.name();
     RowReference row = version.getReference();
     if (answer.getIsExcluded()) {
       return Optional.empty();
     }
-    long collectedClock = local.request().getCollectedClock();
+    long collectedClock = local.request().message().getCollectedClock();
     RowContents contents = version.toContents(collectedClock);
-    Dispute earlier = disputes.remove(row);
     if (contents.computeHash() == answer.getContentHash()) {
-      return Optional.of(new RowRepair(RowRepair.Action.UNLIST, version, null, depotName))
-          .filter(unused -> local.unresolvedRows().contains(row));
+      return recordAgreement(row, depot, local.unresolvedRows().get(row))
+          ? Optional.of(new RowRepair(RowRepair.Action.UNLIST, version, null, depotName))
+          : Optional.empty();
     }
+    Dispute earlier = disputes.remove(row);
     RowVersion other = ComparisonMessages.decodeVersion(version, answer);
 
     if (other == null && resolution == Resolution.KEEP_DEPOT) {
@@ -236,6 +295,12 @@ final class RowReconciler {
     if (resolution == Resolution.KEEP_SITE) {
       return Optional.of(new RowRepair(RowRepair.Action.REPLICATE, version, other, depotName));
     }
+    if (rowsEqualAtHeadquarters.contains(row)) {
+      return Optional.empty();
+    } else if (earlier != null && earlier.depot().role() == Role.HEADQUARTERS) {
+      disputes.put(row, earlier);
+      return Optional.empty();
+    }
     RowRepair listing = new RowRepair(RowRepair.Action.LIST, version, other, depotName);
     disputedByteCount += version.countValueBytes() + (other == null ? 0 : other.countValueBytes());
     boolean isRetained = disputedByteCount <= MAX_RETAINED_VALUE_BYTES;
@@ -256,9 +321,10 @@ final class RowReconciler {
     ComparisonRequest.Builder request =
         ComparisonMessages.createRequest(replica, depotCollectedClock);
     Catalog catalog = replica.getSchema().getCatalog();
-    UnsettledRows unsent = new UnsettledRows(tableId -> true);
-    unsent.addUnsentEdits(database, replica.getOutbox(), catalog, request.getAppliedMap());
-    UnsettledRows held = new UnsettledRows(tableId -> true);
+    ExcludedRowHashes unsent = new ExcludedRowHashes(tableId -> true);
+    VersionVector applied = replica.getAppliedVector();
+    unsent.addUnsentEdits(database, replica.getOutbox(), catalog, applied);
+    ExcludedRowHashes held = new ExcludedRowHashes(tableId -> true);
     held.addHeldBatches(database);
     List<RowVersion> versions = new ArrayList<>();
     ComparedRows.Builder encoded = ComparedRows.newBuilder();
@@ -286,7 +352,7 @@ final class RowReconciler {
     return new LocalRows(
         versions,
         consumedCount,
-        new HashSet<>(new Differences(database).listUnresolved(catalog)),
-        request.setRows(encoded).build());
+        new Differences(database).readUnresolvedSiteNames(),
+        new VersionedRequest(request.setRows(encoded).build(), applied));
   }
 }

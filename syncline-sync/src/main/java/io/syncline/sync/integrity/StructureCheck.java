@@ -1,13 +1,14 @@
 package io.syncline.sync.integrity;
 
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
-import io.syncline.storage.collection.Collector;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.storage.integrity.TableCheck;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.row.RowClockStore;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.storage.salvage.RowClockRecovery;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import java.util.ArrayList;
@@ -47,7 +48,9 @@ final class StructureCheck {
                         .execute(replica -> rebuildIndexes(replica, tableName.get())));
   }
 
-  /** Deletes the corrupt row clocks, and completes with whether there were any. */
+  /**
+   * Runs a {@link RowClockRecovery} if row clocks are corrupt, and completes with whether it did.
+   */
   CompletableFuture<Boolean> discardCorruptClocks(ComparisonSchedule schedule) {
     return reader
         .submit(StructureCheck::findTablesWithCorruptClocks)
@@ -62,25 +65,15 @@ final class StructureCheck {
                           }
                           for (Table table : tables) {
                             LOGGER.warn(
-                                "table {} has corrupt row clocks; a comparison restores them",
-                                table.getName());
+                                "recovering the corrupt row clocks of table {}", table.getName());
                           }
                           schedule.requestFullPass();
-                          if (!services.getSite().getIdentity().role().isDepot()) {
-                            advanceHorizon(replica);
+                          try (StreamLog log = services.getSite().openLog()) {
+                            new RowClockRecovery(replica).recoverClocks(log);
                           }
-                          replica.getRepairer().discardCorruptClocks();
                           replica.getQuarantine().retryFailedBatches();
                           return true;
                         }));
-  }
-
-  /** Makes an edit that a discarded row clock could supersede wait for a depot's row clocks. */
-  private void advanceHorizon(Replica replica) {
-    Database database = replica.getDatabase();
-    Collector collector =
-        new Collector(database, replica.getSchema(), replica.getOutbox(), services.getClock());
-    database.runInTransaction(collector::advanceHorizonToLimit);
   }
 
   private static Optional<String> findDefectiveTable(Replica replica, LocalPart part) {
@@ -103,7 +96,7 @@ final class StructureCheck {
   private static void rebuildIndexes(Replica replica, String tableName) {
     Database database = replica.getDatabase();
     Optional<String> defect = TableCheck.findDefect(database, tableName);
-    if (defect.filter(text -> text.contains(" index ")).isPresent()) {
+    if (defect.filter(TableCheck::isIndexDefect).isPresent()) {
       LOGGER.warn("rebuilding the indexes of table {}: {}", tableName, defect.orElseThrow());
       replica.getRepairer().rebuildIndexes(tableName);
       defect = TableCheck.findDefect(database, tableName);

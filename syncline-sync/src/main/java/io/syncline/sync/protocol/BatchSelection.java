@@ -6,6 +6,8 @@ import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.LogReader;
 import io.syncline.storage.log.LoggedBatch;
+import io.syncline.storage.log.StreamHead;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.row.RecordArena;
 import io.syncline.storage.row.SpillBuffer;
 import java.nio.file.Path;
@@ -14,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 
 /**
  * The logged batches of one merge. Their bodies move to a temporary file if they are large. Used by
@@ -32,7 +33,7 @@ final class BatchSelection implements AutoCloseable {
   private final RecordArena bodies;
   private final List<Batch> batches = new ArrayList<>();
   private final Map<Long, Long> startOffsets = new HashMap<>();
-  private final Map<Long, Long> endOffsets = new TreeMap<>();
+  private final VersionVector endOffsets = new VersionVector();
   private long editCount;
   private long byteCount;
 
@@ -65,7 +66,7 @@ final class BatchSelection implements AutoCloseable {
   }
 
   /** Returns, per stream, the offset after the last selected batch. */
-  Map<Long, Long> getEndOffsets() {
+  VersionVector getEndOffsets() {
     return endOffsets;
   }
 
@@ -92,7 +93,8 @@ final class BatchSelection implements AutoCloseable {
     }
     batches.add(size > MAX_COPIED_BATCH_BYTES ? batch : copyBody(batch));
     startOffsets.put(logged.streamId(), logged.endOffset());
-    endOffsets.put(logged.streamId(), logged.endOffset());
+    endOffsets.setHead(
+        new StreamHead(batch.header().getPartitionId(), logged.streamId(), logged.endOffset()));
     editCount += batch.header().editCount();
     byteCount += size;
     return true;

@@ -1,7 +1,7 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
+import io.syncline.core.clock.FleetStep;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.sync.protocol.wire.ClockContinuity;
@@ -16,7 +16,6 @@ import io.syncline.sync.wire.ClockStepDetector;
 import io.syncline.sync.wire.RestampCodec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,11 +46,14 @@ public final class ClockRecorder {
         agreement.offsetMillis(),
         agreement.clockSteps(),
         welcome.getRestampedRanges(),
-        evidence.build());
+        evidence.build(),
+        new FleetStep(
+            ClockComparison.checkEpochMillis(welcome.getFleetStepMillis()),
+            ClockComparison.checkEpochMillis(welcome.getFleetStepEndMillis())));
   }
 
   /**
-   * Fails if the clock has stepped.
+   * Records a passed check, such as a depot's of its own clock. Fails if the clock has stepped.
    *
    * @param offsetMillis this site's time minus the peer's
    * @param ranges what the depots know of this site's earlier restampings
@@ -61,7 +63,8 @@ public final class ClockRecorder {
       long offsetMillis,
       ClockStepDetector steps,
       RestampedRanges ranges,
-      ConfirmedClocks evidence) {
+      ConfirmedClocks evidence,
+      FleetStep fleetStep) {
     List<ClockSample> depotSamples =
         evidence.getReadingsList().stream().map(ClockComparison::decodeReading).toList();
     return replica.execute(
@@ -74,7 +77,7 @@ public final class ClockRecorder {
                           .getDisputedOriginIdsList()
                           .forEach(opened.getOutbox()::disputeRefusals);
                       depotSamples.forEach(opened.getOutbox()::resolveProvisionalRefusals);
-                      opened.getOutbox().recordClockAccepted(offsetMillis);
+                      opened.getOutbox().recordClockAccepted(offsetMillis, fleetStep);
                       steps.checkNoStep();
                       opened
                           .getOutbox()
@@ -94,32 +97,23 @@ public final class ClockRecorder {
                         .findLastClockCheck()
                         .map(check -> ClockComparison.classifyContinuity(check, clock))
                         .orElse(ClockContinuity.UNMEASURED))
+                .setSleepMillis(opened.getOutbox().measureSleepSinceCheck())
                 .addAllRefusingOriginIds(opened.getOutbox().listRefusingOriginIds())
                 .build());
   }
 
   /** A later sample of the depot's clock can still confirm the refusal, or make it void. */
   public CompletableFuture<Boolean> recordRefusal(ClockSkewException skew) {
-    return recordRefusal(skew.getOffsetMillis(), skew.getEventKind(), skew.getPeerSample());
-  }
-
-  /** Only the refusal of a verified depot moves edits; any other is only shown. */
-  public CompletableFuture<Boolean> recordRefusal(long offsetMillis, boolean isPeerVerified) {
-    return recordRefusal(
-        offsetMillis,
-        isPeerVerified ? ClockEvent.Kind.CONFIRMED_REFUSAL : ClockEvent.Kind.UNCONFIRMED_REFUSAL,
-        null);
-  }
-
-  private CompletableFuture<Boolean> recordRefusal(
-      long offsetMillis, ClockEvent.Kind kind, @Nullable ClockSample depotSample) {
+    long offsetMillis = skew.getOffsetMillis();
     ClockStepDetector steps = new ClockStepDetector(clock);
     return replica.execute(
         opened -> {
           if (steps.hasStepped()) {
             opened.getOutbox().recordClockRefusal(offsetMillis, false);
           } else {
-            opened.getOutbox().recordProvisionalRefusal(offsetMillis, kind, depotSample);
+            opened
+                .getOutbox()
+                .recordProvisionalRefusal(offsetMillis, skew.getEventKind(), skew.getPeerSample());
           }
         });
   }
@@ -134,6 +128,7 @@ public final class ClockRecorder {
                   opened -> {
                     opened.getOutbox().recordClockSample();
                     opened.getOutbox().refreshClockReading();
+                    opened.getOutbox().getBackup().copyDueRecords(clock);
                   })
               .whenComplete((result, failure) -> isSampling = false),
           unused -> {},

@@ -1,7 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.storage.Replica;
-import io.syncline.storage.salvage.DeferredEdits;
+import io.syncline.storage.salvage.DeferredEditMarker;
 import io.syncline.sync.site.ScratchDirectory;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
@@ -18,7 +18,7 @@ final class DeferredEditPoller {
   private final Site site;
 
   /** It is read once, because a restore needs a stopped site. */
-  private @Nullable List<DeferredEdits> pendingEdits;
+  private @Nullable List<DeferredEditMarker> pendingEdits;
 
   DeferredEditPoller(Site site) {
     this.site = site;
@@ -35,13 +35,13 @@ final class DeferredEditPoller {
     try {
       if (pendingEdits == null) {
         pendingEdits = new ArrayList<>();
-        pendingEdits.addAll(DeferredEdits.listMarked(site.getDirectory()));
+        pendingEdits.addAll(DeferredEditMarker.listMarked(site.getDirectory()));
       }
 
-      List<DeferredEdits> dueEdits =
+      List<DeferredEditMarker> dueEdits =
           pendingEdits.stream().filter(edits -> edits.isDue(replica.getSchema())).toList();
       pendingEdits.removeAll(dueEdits);
-      for (DeferredEdits edits : dueEdits) {
+      for (DeferredEditMarker edits : dueEdits) {
         try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
           edits.transferEdits(replica, scratch.path(), clockCheck);
         }

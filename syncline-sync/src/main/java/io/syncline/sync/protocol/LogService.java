@@ -1,10 +1,11 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.log.CorruptRangeException;
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Worker;
@@ -14,7 +15,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,6 +37,8 @@ public final class LogService {
   /** Bounds the number of admitted groups, whose completions can nest. */
   private static final long MIN_ADMISSION_BYTES = MAX_ADMITTED_BYTES / 128;
 
+  private static final Listener NO_LISTENER = new Listener() {};
+
   private final StorageWorker<StreamLog> writer;
   private final List<StorageWorker<StreamLog>> readers = new ArrayList<>();
   private final Deque<Worker> verifiers = new ArrayDeque<>();
@@ -46,7 +48,7 @@ public final class LogService {
   /** With hundreds of backlogs to send, keeps the readers free for handshakes and live edits. */
   private final WorkLimiter backlogLimiter;
 
-  private Listener listener = new Listener() {};
+  private Listener listener = NO_LISTENER;
   private final VersionVector heads = new VersionVector();
   private List<Write<?>> queuedWrites = new ArrayList<>();
   private boolean isCommitting;
@@ -196,7 +198,7 @@ public final class LogService {
         });
   }
 
-  private static Map<Long, Long> commitGroup(StreamLog log, List<Write<?>> group) {
+  private static StreamLog.HeadChanges commitGroup(StreamLog log, List<Write<?>> group) {
     if (group.size() == 1) {
       group.get(0).run(log); // A savepoint would copy each changed page to a temporary file.
     } else {
@@ -214,18 +216,27 @@ public final class LogService {
     commitNextGroup();
   }
 
-  private void applyHeads(Map<Long, Long> changedHeads) {
+  private void applyHeads(StreamLog.HeadChanges changes) {
+    VersionVector allHeads = changes.allHeads();
+    if (allHeads != null && heads.isEmpty() && listener.equals(NO_LISTENER)) {
+      heads.replaceWith(allHeads);
+      return;
+    }
+
     List<Interval> advances = new ArrayList<>();
     boolean hasRewound = false;
-    for (Map.Entry<Long, Long> head : changedHeads.entrySet()) {
+    for (StreamHead head : allHeads != null ? heads.listChanges(allHeads) : changes.ownChanges()) {
       Interval change =
-          new Interval(head.getKey(), heads.getOffset(head.getKey()), head.getValue());
-      heads.setOffset(change.streamId(), change.endOffset());
+          new Interval(head.streamId(), heads.getOffset(head.streamId()), head.offset());
+      heads.setHead(head);
+
       hasRewound |= change.endOffset() < change.startOffset();
       if (!change.isEmpty()) {
         advances.add(change);
       }
     }
+    heads.createCheckpointsIfDue();
+
     if (hasRewound) {
       listener.onRewind();
     }

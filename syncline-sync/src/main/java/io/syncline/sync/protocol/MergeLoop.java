@@ -1,6 +1,7 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
@@ -16,7 +17,8 @@ import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.MergeStart;
-import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.site.Site;
 import java.util.List;
@@ -84,7 +86,7 @@ final class MergeLoop implements AutoCloseable {
       return createStep(replica, new MergeResult(), 0, List.of());
     }
     MergeStart start = MergeStart.readState(replica.getDatabase());
-    List<Interval> unapplied = listUnapplied(start.getVector());
+    List<Interval> unapplied = listUnapplied(start.getVector(), replica.getSubscription());
     boolean isMergeDue = canMerge && !unapplied.isEmpty();
     boolean triesReplay = isReplayTurn || !isMergeDue;
     MergeResult replayed = triesReplay ? replica.replayBatches() : new MergeResult();
@@ -130,8 +132,10 @@ final class MergeLoop implements AutoCloseable {
 
   private void installControlRecords(Replica replica) {
     FleetView view = site.getControlStore().getView();
-    // A failed migration can lack blocks that the control store has.
-    if (!view.equals(installedView) || replica.getSchema().isMigrationDue()) {
+    // A failed migration can lack blocks that the control store has, and a loaded file the level.
+    if (!view.equals(installedView)
+        || replica.getSchema().isMigrationDue()
+        || !FeatureLevelStore.readLevel(replica.getDatabase()).isAtLeast(view.getFeatureLevel())) {
       site.installMigrations(replica);
       view.getSkippedPredecessors()
           .forEach(skip -> replica.skipPredecessor(skip.siteId(), skip.batchHash()));
@@ -143,8 +147,9 @@ final class MergeLoop implements AutoCloseable {
     }
   }
 
-  private List<Interval> listUnapplied(VersionVector applied) {
-    List<Interval> unapplied = applied.listMissing(getLog().getBatchHeads());
+  private List<Interval> listUnapplied(VersionVector applied, Subscription subscription) {
+    List<Interval> unapplied =
+        applied.listMissing(getLog().getBatchHeads().restrictTo(subscription));
     blockedStreams.values().removeIf(batch -> unapplied.stream().noneMatch(batch::isNextIn));
     unapplied.removeIf(interval -> blockedStreams.containsKey(interval.streamId()));
     return unapplied;
@@ -193,7 +198,7 @@ final class MergeLoop implements AutoCloseable {
     if (!schema.findDrift().isEmpty()) {
       return "nothing is merged, because the schema was changed outside a migration: "
           + schema.findDrift().get(0)
-          + schema
+          + replica
               .findSealObstacle()
               .map(cause -> " Until then no edit is sent, because " + cause + ".")
               .orElse("");

@@ -2,18 +2,21 @@ package io.syncline.sync.protocol;
 
 import com.github.luben.zstd.util.Native;
 import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.LockWait;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.sqlite.StorageException;
-import io.syncline.sync.control.ControlService;
+import io.syncline.sync.connection.ControlService;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.Environment;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.site.SiteWarnings;
 import io.syncline.sync.wire.TrafficCounters;
@@ -69,6 +72,11 @@ public final class NodeServices {
     return site.getIdentity().siteId();
   }
 
+  /** Returns the partitions that {@code peer} may receive. Thread-safe. */
+  public Subscription getSubscription(SiteIdentity peer) {
+    return site.getControlStore().getView().getSubscription(peer);
+  }
+
   public SyncSettings getSettings() {
     return settings;
   }
@@ -107,13 +115,22 @@ public final class NodeServices {
               loadCompressionLibrary();
               return environment.configureReplica(site.openReplica());
             },
-            Replica::close);
+            replica -> {
+              try (replica) {
+                replica.getOutbox().tryBackUpRecords();
+              }
+            });
     worker.setFailureListener(
         failure ->
             hasMetCorruption |=
                 failure instanceof StorageException storage
                     && storage.isCorruptionOf(site.getDatabaseFile()));
     return worker;
+  }
+
+  /** Names the lock on {@code data.db} that blocks this node, if there is one. */
+  public Optional<String> findLockProblem() {
+    return LockWait.findProblem(site.getDatabaseFile());
   }
 
   /** Returns whether SQLite has reported {@code data.db} as corrupt to any worker. */
@@ -154,8 +171,13 @@ public final class NodeServices {
 
   /** Returns this site's state, for the fleet status. */
   public CompletableFuture<Status> readStatus() {
+    return readStatus(replica);
+  }
+
+  /** Like {@link #readStatus()}, on a worker from {@link #createReplicaWorker}. */
+  public CompletableFuture<Status> readStatus(StorageWorker<Replica> worker) {
     String problem = Objects.requireNonNullElse(applier.getProblem(), "");
-    return replica.submit(
+    return worker.submit(
         opened -> {
           ReplicaStatus state = opened.getStatus();
           Status.Builder status =
@@ -194,11 +216,18 @@ public final class NodeServices {
   }
 
   /** Returns the applied vector; empty while {@code data.db} still holds a snapshot's ranges. */
-  private static Optional<VersionVector> findAlignmentTarget(Replica opened) {
+  private static Optional<AlignmentTarget> findAlignmentTarget(Replica opened) {
     return SnapshotRanges.hasRanges(opened.getDatabase())
         ? Optional.empty()
-        : Optional.of(new VersionVector(opened.getAppliedVector()));
+        : Optional.of(
+            opened
+                .getDatabase()
+                .callInSnapshot(
+                    () ->
+                        new AlignmentTarget(opened.getAppliedVector(), opened.getSubscription())));
   }
+
+  private record AlignmentTarget(VersionVector applied, Subscription subscription) {}
 
   private CompletableFuture<Boolean> moveSnapshotRanges() {
     return log.submitUpdate(
@@ -207,14 +236,14 @@ public final class NodeServices {
             unused -> replica.execute(opened -> SnapshotRanges.deleteRanges(opened.getDatabase())));
   }
 
-  private static void alignStreams(StreamLog log, VersionVector applied, boolean skipsApplied) {
+  private static void alignStreams(StreamLog log, AlignmentTarget target, boolean skipsApplied) {
+    VersionVector applied = target.applied;
+    log.retainPartitions(target.subscription);
     applied
         .listMissing(log.getLogStartOffsets())
         .forEach(gap -> log.restartStream(gap.streamId(), gap.startOffset()));
     if (skipsApplied) {
-      log.getHeads()
-          .listMissing(applied)
-          .forEach(gap -> log.skipStream(gap.streamId(), gap.endOffset()));
+      applied.listHeadsAhead(log.getHeads()).forEach(log::skipStream);
     }
   }
 

@@ -3,15 +3,18 @@ package io.syncline.sync.protocol;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.AwaitedWrites;
+import io.syncline.storage.batch.ForgottenPredecessors;
 import io.syncline.storage.collection.Collector;
-import io.syncline.storage.conflict.Completeness;
+import io.syncline.storage.conflict.CompletenessWatermark;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.storage.row.Horizon;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.sync.security.Role;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Deletes what a site no longer needs. Use it only while the site's clock is checked. */
@@ -89,9 +92,12 @@ public final class Pruner {
         .getDatabase()
         .runWithoutFsync(
             () -> {
-              new AwaitedWrites(replica.getDatabase())
-                  .skipLostWrites(Math.min(completeMillis, nowMillis));
-              new Completeness(replica.getDatabase())
+              AwaitedWrites awaited = new AwaitedWrites(replica.getDatabase());
+              awaited.recordWaitStarts(nowMillis);
+              awaited.skipLostWrites(Math.min(completeMillis, nowMillis));
+              new ForgottenPredecessors(replica.getDatabase())
+                  .releaseSuccessors(nowMillis, Math.min(completeMillis, nowMillis));
+              new CompletenessWatermark(replica.getDatabase())
                   .advanceTime(
                       Math.min(completeMillis, nowMillis),
                       settings.deviceHistoryMillis(),
@@ -108,7 +114,7 @@ public final class Pruner {
         .getReplica()
         .submit(
             replica ->
-                Horizon.readHorizon(replica.getDatabase()).clock() > 0
+                GarbageCollectionHorizon.readHorizon(replica.getDatabase()).clock() > 0
                     && replica.compactRowClocks())
         .thenCompose(
             hasProgress ->
@@ -132,14 +138,15 @@ public final class Pruner {
         .getDatabase()
         .runWithoutFsync(
             () -> {
-              // A content comparison needs the batches that the applied vector does not cover.
+              // A content comparison needs the subscribed batches that the applied vector does not
+              // cover.
+              VersionVector deletable = replicated.intersectWith(replica.getAppliedVector());
+              replicated
+                  .listHeadsAhead(replicated.restrictTo(replica.getSubscription()))
+                  .forEach(deletable::setHead);
               replica
                   .getSealedBatches()
-                  .deleteReplicated(
-                      replicated
-                          .intersectWith(new VersionVector(replica.getAppliedVector()))
-                          .getOffsets(),
-                      nowMillis - settings.ownBatchRetentionMillis());
+                  .deleteReplicated(deletable, nowMillis - settings.ownBatchRetentionMillis());
               if (!services.getSite().getIdentity().role().isDepot()) {
                 replica
                     .getQuarantine()
@@ -147,8 +154,15 @@ public final class Pruner {
               }
               new Conflicts(replica.getDatabase())
                   .purgeConflicts(nowMillis - Conflicts.RETENTION_MILLIS);
-              new AppliedBatches(replica.getDatabase())
-                  .trimIdleChains(replica.getSiteId(), nowMillis);
+              // A depot can serve for months without writing, and then be restored.
+              Set<Integer> keptSiteIds = new HashSet<>(Set.of(replica.getSiteId()));
+              services
+                  .getSite()
+                  .getControlStore()
+                  .getView()
+                  .getDepots()
+                  .forEach(depot -> keptSiteIds.add(depot.identity().siteId()));
+              new AppliedBatches(replica.getDatabase()).trimIdleChains(keptSiteIds, nowMillis);
               metadata.setValue(LAST_PRUNE_KEY, nowMillis);
             });
   }

@@ -7,9 +7,11 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.outbox.RestampedRange;
+import io.syncline.storage.upgrade.RekeyedRows;
 import io.syncline.sync.protocol.wire.Fragment;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.site.Site;
@@ -38,6 +40,7 @@ final class PushReader {
   private final Deque<Batch> unreadBatches = new ArrayDeque<>();
   private ChainHead listedHead = ChainHead.EMPTY;
   private List<RestampedRange> sentRanges = List.of();
+  private boolean isGroupContinued;
   private long listedByteCount;
   private long sealedOutboxSequence = -1;
 
@@ -89,7 +92,10 @@ final class PushReader {
     if (!pushes.isEmpty()) {
       pushes.set(0, addRestampedRanges(replica, pushes.get(0)));
     }
-    return new Page(pushes, listedByteCount, deferredEdits.hasPendingEdits());
+    return new Page(
+        pushes,
+        listedByteCount,
+        deferredEdits.hasPendingEdits() || !new RekeyedRows(replica.getDatabase()).isEmpty());
   }
 
   /** The ranges reach the depot no later than the batches that they describe. */
@@ -116,10 +122,16 @@ final class PushReader {
   }
 
   private void listBatches(Replica replica) {
-    for (Batch batch :
-        replica
-            .getSealedBatches()
-            .listMissing(depotVector, listedHead.sequence(), MAX_LISTED_BATCH_COUNT)) {
+    SealedBatches sealed = replica.getSealedBatches();
+    List<Batch> batches =
+        new ArrayList<>(
+            sealed.listMissing(depotVector, listedHead.sequence(), MAX_LISTED_BATCH_COUNT));
+    if (batches.size() == MAX_LISTED_BATCH_COUNT) {
+      BatchHeader last = batches.get(batches.size() - 1).header();
+      int siblingCount = last.group() == null ? 0 : last.group().laterSiblings().size();
+      batches.addAll(sealed.listMissing(depotVector, last.sequence(), siblingCount));
+    }
+    for (Batch batch : batches) {
       unreadBatches.add(batch);
       listedHead = batch.toChainHead();
       listedByteCount += batch.getEncoded().getSize() - getUploadedByteCount(batch);
@@ -137,9 +149,16 @@ final class PushReader {
       entries.add(Entry.ofWholeBatch(encoded));
       headers.add(batch.header());
       byteCount += encoded.length;
-    } while (byteCount < MAX_WHOLE_BATCH_BYTES_PER_PUSH && isFollowedByWholeBatch(batch));
+      // The depot defers all batches of a continued push, so the next push ends with the group.
+    } while (byteCount < MAX_WHOLE_BATCH_BYTES_PER_PUSH
+        && isFollowedByWholeBatch(batch)
+        && !(isGroupContinued && batch.header().isLastOfGroup()));
+    isGroupContinued = isFollowedBySibling(batch);
     return new PreparedPush(
-        Push.newBuilder().setBatches(RangeCodec.encodeEntries(entries)).build(),
+        Push.newBuilder()
+            .setBatches(RangeCodec.encodeEntries(entries))
+            .setIsGroupContinued(isGroupContinued)
+            .build(),
         headers,
         byteCount);
   }
@@ -148,6 +167,13 @@ final class PushReader {
     Batch next = unreadBatches.peekFirst();
     return next != null
         && isWhole(next)
+        && next.header().sequence() == batch.header().sequence() + 1;
+  }
+
+  private boolean isFollowedBySibling(Batch batch) {
+    Batch next = unreadBatches.peekFirst();
+    return !batch.header().isLastOfGroup()
+        && next != null
         && next.header().sequence() == batch.header().sequence() + 1;
   }
 
@@ -170,9 +196,13 @@ final class PushReader {
     uploadedByteCounts.put(batch.hash(), position + length);
     if (isLast) {
       uploadedByteCounts.remove(unreadBatches.removeFirst().hash());
+      isGroupContinued = isFollowedBySibling(batch);
     }
     return new PreparedPush(
-        Push.newBuilder().setFragment(fragment).build(),
+        Push.newBuilder()
+            .setFragment(fragment)
+            .setIsGroupContinued(isLast && isGroupContinued)
+            .build(),
         isLast ? List.of(batch.header()) : List.of(),
         length);
   }

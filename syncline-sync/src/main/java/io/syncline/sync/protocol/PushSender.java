@@ -14,6 +14,7 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.wire.ClockStepDetector;
 import io.syncline.sync.wire.ProtocolException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class PushSender {
 
   /** Emptied by the replica's worker, so one transaction takes all that arrived during a merge. */
   private final Queue<Confirmation> unstoredConfirmations = new ConcurrentLinkedQueue<>();
+
+  /** The batches of the answered pushes whose group a later push continues. */
+  private final List<BatchHeader> deferredHeaders = new ArrayList<>();
 
   private long unconfirmedByteCount;
   private long confirmedByteCount;
@@ -108,7 +112,7 @@ public final class PushSender {
     pushNewEdits();
   }
 
-  /** Calls {@link #pushNewEdits} if the last read found deferred edits that were not yet due. */
+  /** Calls {@link #pushNewEdits} if the last read found that a pull can add edits to the outbox. */
   public void pushDeferredEdits() {
     if (hasDeferredEdits) {
       pushNewEdits();
@@ -117,25 +121,41 @@ public final class PushSender {
 
   public void receiveReceipt(Receipt receipt) {
     PushReader.PreparedPush push = unconfirmedPushes.poll();
-    int batchCount = receipt.getBatchCount();
-    if (push == null || batchCount < 0 || batchCount > push.headers().size()) {
-      throw new ProtocolException(
-          Text.format("a receipt for batchCount=%d matches no push", batchCount));
+    if (push == null) {
+      throw createReceiptError(receipt);
+    }
+    deferredHeaders.addAll(push.headers());
+    confirmRun(receipt);
+    receipt.getFurtherRunsList().forEach(this::confirmRun);
+    if (!push.headers().isEmpty() && !push.message().getIsGroupContinued()) {
+      deferredHeaders.clear();
     }
     unconfirmedByteCount -= push.byteCount();
     confirmedByteCount += push.byteCount();
-    if (batchCount > 0) {
-      List<BatchHeader> headers = push.headers().subList(0, batchCount);
-      confirmedEditCount += headers.stream().mapToLong(BatchHeader::editCount).sum();
-      hasNewConfirmations = true;
-      unstoredConfirmations.add(
-          new Confirmation(headers.get(0).sequence(), headers.get(batchCount - 1), receipt));
-      if (!target.defersReceipts()) {
-        storeReceipts();
-      }
+    if (receipt.getBatchCount() > 0 && !target.defersReceipts()) {
+      storeReceipts();
     }
     startReading();
     target.onPushProgress();
+  }
+
+  private void confirmRun(Receipt run) {
+    int batchCount = run.getBatchCount();
+    if (batchCount < 0 || batchCount > deferredHeaders.size()) {
+      throw createReceiptError(run);
+    } else if (batchCount > 0) {
+      List<BatchHeader> headers = deferredHeaders.subList(0, batchCount);
+      confirmedEditCount += headers.stream().mapToLong(BatchHeader::editCount).sum();
+      hasNewConfirmations = true;
+      unstoredConfirmations.add(
+          new Confirmation(headers.get(0).sequence(), headers.get(batchCount - 1), run));
+      headers.clear();
+    }
+  }
+
+  private static ProtocolException createReceiptError(Receipt receipt) {
+    return new ProtocolException(
+        Text.format("a receipt for batchCount=%d matches no push", receipt.getBatchCount()));
   }
 
   /** Starts storing the receipts that have arrived. */

@@ -114,6 +114,7 @@ public final class RangeCodec {
 
   public static CompressedRange encodeRange(Range range) {
     return CompressedRange.newBuilder()
+        .setPartitionId(range.partitionId())
         .setStreamId(range.streamId())
         .setStartOffset(range.startOffset())
         .setPreviousHash(encodeHash(range.previousHash()))
@@ -131,11 +132,12 @@ public final class RangeCodec {
   static Range verifyRange(CompressedRange encoded, List<Entry> entries, VerifyingKey depotKey) {
     Range range =
         Range.create(
-            encoded.getStreamId(),
-            VectorCodec.checkOffset(encoded.getStartOffset()),
-            decodeHash(encoded.getPreviousHash()),
-            entries,
-            encoded.getSignature());
+                encoded.getStreamId(),
+                VectorCodec.checkOffset(encoded.getStartOffset()),
+                decodeHash(encoded.getPreviousHash()),
+                entries,
+                encoded.getSignature())
+            .withPartition(VectorCodec.checkPartitionId(encoded.getPartitionId()));
     if (!hasValidSignature(range, depotKey)) {
       throw new ProtocolException(
           Text.format(
@@ -149,11 +151,12 @@ public final class RangeCodec {
   public static boolean isSignedBy(Range range, VerifyingKey depotKey) {
     return hasValidSignature(
         Range.create(
-            range.streamId(),
-            range.startOffset(),
-            range.previousHash(),
-            range.entries(),
-            range.signature()),
+                range.streamId(),
+                range.startOffset(),
+                range.previousHash(),
+                range.entries(),
+                range.signature())
+            .withPartition(range.partitionId()),
         depotKey);
   }
 

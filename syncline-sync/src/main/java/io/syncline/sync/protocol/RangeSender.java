@@ -106,6 +106,16 @@ public final class RangeSender {
     return unsentIntervals.isEmpty();
   }
 
+  public List<Interval> listUnsentIntervals() {
+    return List.copyOf(unsentIntervals.values());
+  }
+
+  /** Returns whether nothing remains of {@code interval}, which was unsent earlier. */
+  public boolean isSent(Interval interval) {
+    Interval unsent = unsentIntervals.get(interval.streamId());
+    return unsent == null || unsent.startOffset() >= interval.endOffset();
+  }
+
   /** Call when the link becomes writable. */
   public void resumeSending() {
     if (link.isWritable()) {
@@ -155,7 +165,7 @@ public final class RangeSender {
     final int maxRangeByteCount;
     final long maxEditCount = remainingEditCount;
     final boolean isOwnDue = !isFirstPart;
-    final boolean canPack = !link.getPeerVersion().isOlder();
+
     final List<CompressedRange.Builder> ranges = new ArrayList<>();
     final List<byte[]> frames = new ArrayList<>();
     final Map<Long, Long> sentOffsets = new TreeMap<>();
@@ -212,10 +222,7 @@ public final class RangeSender {
                 ? stored.entries()
                 : ownEntries.removeOwnData(stored, records.get(0).startOffset(), references));
       }
-      Range range =
-          canPack
-              ? Range.concatenate(records, PackedEntries.joinParts(parts))
-              : Range.concatenate(records);
+      Range range = Range.concatenate(records, PackedEntries.joinParts(parts));
       ranges.add(
           RangeCodec.encodeRange(range).toBuilder()
               .addAllOwnEntries(references)

@@ -1,30 +1,39 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.report.Digest;
 import io.syncline.sync.protocol.wire.DigestReply;
 import io.syncline.sync.protocol.wire.TableHash;
 import io.syncline.sync.wire.VectorCodec;
-import java.util.TreeMap;
 
 /** Computes the digest by which two sites tell lag from divergence. Runs on a replica's worker. */
 public final class ReplicaDigests {
   private ReplicaDigests() {}
 
-  public static DigestReply computeDigest(Replica replica) {
+  /** Covers only the partitions of {@code subscription}. */
+  public static DigestReply computeDigest(Replica replica, Subscription subscription) {
     long outboxSequence = replica.getOutbox().getLastSequence();
     boolean wasEmpty = hasNoUnsealedOrHeldEdit(replica);
-    Digest digest = replica.computeDigest();
+    Digest digest = Digest.compute(replica.getDatabase(), replica.getSchema(), subscription);
     boolean isSettled =
         wasEmpty
+            && replica.getSubscription().covers(subscription)
             && hasNoUnsealedOrHeldEdit(replica)
             && outboxSequence == replica.getOutbox().getLastSequence()
-            && replica.getSealedBatches().listMissing(digest.vector(), 0, 1).isEmpty();
+            && replica
+                .getSealedBatches()
+                .listMissing(digest.vector(), 0, subscription.isAll() ? 1 : Integer.MAX_VALUE)
+                .stream()
+                .noneMatch(batch -> subscription.contains(batch.header().getPartitionId()));
     DigestReply.Builder reply =
         DigestReply.newBuilder()
             .setSchemaVersion(digest.schemaVersion())
-            .setApplied(VectorCodec.encodeOffsets(new TreeMap<>(digest.vector())))
+            .setApplied(
+                VectorCodec.encodeOffsets(
+                    new VersionVector(digest.vector()).restrictTo(subscription)))
             .setIsSettled(isSettled);
     for (Digest.TableDigest table : digest.tables()) {
       reply.addTables(

@@ -46,6 +46,11 @@ public final class StatusSchedule {
         .thenApply(this::selectIfDue);
   }
 
+  /** Makes the next status due, because another connection has replaced the reported one. */
+  public void invalidateReport() {
+    reportedStatus = null;
+  }
+
   /** Notes a status that was reported for another reason. */
   public void recordReport(Status status) {
     reportedStatus = status;

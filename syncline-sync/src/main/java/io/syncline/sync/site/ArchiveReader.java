@@ -4,7 +4,7 @@ import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStream;
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.snapshot.TransferProgress;

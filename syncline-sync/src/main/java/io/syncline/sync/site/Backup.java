@@ -4,16 +4,19 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.integrity.TableCheck;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.storage.salvage.DeferredEdits;
+import io.syncline.storage.merge.StorageExecutors;
+import io.syncline.storage.rebuild.LogReplay;
+import io.syncline.storage.salvage.DeferredEditMarker;
 import io.syncline.storage.salvage.ReplicaSalvage;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
-import io.syncline.storage.sqlite.StorageException;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.files.DurableFiles;
@@ -27,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /** Copies a whole site, private keys included, to one file and back. Every method blocks. */
@@ -56,20 +60,31 @@ public final class Backup {
           ArchiveKind.BACKUP,
           writer -> {
             // A running site deletes a marker only after data.db has its edits.
-            List<DeferredEdits> deferredEdits = DeferredEdits.listMarked(site.getDirectory());
+            List<DeferredEditMarker> deferredEdits =
+                DeferredEditMarker.listMarked(site.getDirectory());
             List<Path> sources = layout.getSqliteFiles().stream().filter(Files::exists).toList();
             for (Path source : sources) {
               try (Database database = Database.open(source, site.getClock())) {
-                DatabaseFiles.copyPages(database, scratch.path().resolve(source.getFileName()));
+                site.getFileCopier()
+                    .copyDatabase(database, scratch.path().resolve(source.getFileName()));
               }
             }
-            checkRestorable(site, new SiteLayout(scratch.path()));
-            writer.addFile(IDENTITY_ENTRY, layout.getIdentityFile());
-            for (Path source : sources) {
-              writer.addFile(getEntryName(source), scratch.path().resolve(source.getFileName()));
+            SiteLayout copy = new SiteLayout(scratch.path());
+            CompletableFuture<Optional<String>> defect =
+                CompletableFuture.supplyAsync(
+                    () -> CorruptReplica.findDefect(copy.getDatabaseFile()));
+            try {
+              writer.addFile(IDENTITY_ENTRY, layout.getIdentityFile());
+              for (Path source : sources) {
+                writer.addFile(getEntryName(source), scratch.path().resolve(source.getFileName()));
+              }
+            } finally {
+              defect.handle((result, failure) -> true).join(); // It reads the copy.
             }
+            checkRestorable(site, copy, StorageExecutors.awaitResult(defect));
             DropArchiveEntries.addEntries(writer, layout.getDropArchiveDirectory(), scratch.path());
-            for (DeferredEdits edits : deferredEdits) {
+            ShadowEntries.addEntries(writer, layout, scratch.path());
+            for (DeferredEditMarker edits : deferredEdits) {
               DeferredEditEntries.addEntries(writer, edits, scratch.path());
             }
           });
@@ -77,9 +92,8 @@ public final class Backup {
   }
 
   /** Fails if a restore would reject {@code copy}. A damaged log is fetched again from peers. */
-  private static void checkRestorable(Site site, SiteLayout copy) {
-    Optional<String> defect = CorruptReplica.findDefect(copy.getDatabaseFile());
-    if (defect.filter(text -> text.contains(" index ")).isPresent()) {
+  private static void checkRestorable(Site site, SiteLayout copy, Optional<String> defect) {
+    if (defect.filter(TableCheck::isIndexDefect).isPresent()) {
       // Unlike a StorageException, this does not stop a running site.
       throw new SynclineException(
           Text.format(
@@ -141,7 +155,8 @@ public final class Backup {
                     previous.getDatabaseFile(),
                     replica,
                     replacement.getScratchDirectory(),
-                    hash -> findResidualBlock(previous, hash, clock)));
+                    hash -> findResidualBlock(previous, hash, clock),
+                    target -> replayLog(previous, staged, target)));
         FileWarnings.recordReplacementLosses(
             replica.getDatabase(), replaced.directory(), replaced.losses(), clock.getEpochMillis());
       }
@@ -152,10 +167,11 @@ public final class Backup {
     }
     DropArchiveEntries.moveMissingFiles(
         staged.getDropArchiveDirectory(), layout.getDropArchiveDirectory());
+    ShadowEntries.moveFiles(staged, layout);
     DurableFiles.publishDirectory(previous.directory(), replaced.directory());
     DeferredEditEntries.publishDirectories(
-        DeferredEdits.listMarked(staged.directory()).stream()
-            .map(DeferredEdits::directory)
+        DeferredEditMarker.listMarked(staged.directory()).stream()
+            .map(DeferredEditMarker::directory)
             .toList(),
         layout);
     for (Path database : databases) {
@@ -165,6 +181,26 @@ public final class Backup {
     }
     Files.deleteIfExists(layout.getCorruptionMarkerFile());
     return replaced;
+  }
+
+  /**
+   * Merges a device's {@code previous} log into {@code target}, and keeps that log for relaying.
+   */
+  private static void replayLog(SiteLayout previous, SiteLayout staged, Replica target) {
+    Clock clock = target.getSchema().getClock();
+    try (Site site = Site.open(previous.directory(), clock)) {
+      if (site.getIdentity().role().isDepot()) {
+        return; // Its log can belong to the branch of migrations that the restore abandons.
+      }
+      LogReplay replay = Site.createLogReplay(previous, site.getControlStore(), clock);
+      replay.mergeLog(target);
+      if (replay.hasMerged()) {
+        DatabaseFiles.deleteDatabase(staged.getLogFile());
+        try (Database log = Database.openReadOnly(previous.getLogFile())) {
+          DatabaseFiles.copyPages(log, staged.getLogFile());
+        }
+      }
+    }
   }
 
   private static Optional<byte[]> findResidualBlock(SiteLayout layout, Hash hash, Clock clock) {
@@ -189,6 +225,7 @@ public final class Backup {
                   }
                 }
                 DropArchiveEntries.extractEntries(reader, stagingDirectory);
+                ShadowEntries.extractEntries(reader, setup.getLayout());
                 deferredDirectories.addAll(
                     DeferredEditEntries.extractEntries(reader, stagingDirectory, content));
                 return content;

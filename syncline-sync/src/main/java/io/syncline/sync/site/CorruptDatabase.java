@@ -1,8 +1,9 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.CorruptReplica;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.salvage.RowClockRecovery;
 import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.files.DurableFiles;
 import java.nio.charset.StandardCharsets;
@@ -34,6 +35,7 @@ public final class CorruptDatabase {
     }
     Optional<String> defect =
         CorruptReplica.findDefect(layout.getDatabaseFile())
+            .or(() -> RowClockRecovery.findDefect(layout.getDatabaseFile()))
             .map(text -> text.replaceAll("(?s)^\\*\\*\\*.*?\\n|\\n.*", ""));
     if (defect.isEmpty()) {
       DurableFiles.deleteRecursively(layout.getCorruptionMarkerFile());

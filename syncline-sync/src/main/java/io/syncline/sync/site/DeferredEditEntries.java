@@ -1,9 +1,9 @@
 package io.syncline.sync.site;
 
-import io.syncline.storage.salvage.DeferredEdits;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.salvage.DeferredEditMarker;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -13,16 +13,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Carries each {@code replaced-N} with {@link DeferredEdits} in a backup, without its log. */
+/** Carries each {@code replaced-N} with {@link DeferredEditMarker} in a backup, without its log. */
 final class DeferredEditEntries {
   private static final String ENTRY_PREFIX = "replaced/";
-  private static final String MARKER_ENTRY = ENTRY_PREFIX + DeferredEdits.MARKER_NAME;
+  private static final String MARKER_ENTRY = ENTRY_PREFIX + DeferredEditMarker.MARKER_NAME;
   private static final List<String> DATABASE_NAMES = List.of("data.db", "control.db");
 
   private DeferredEditEntries() {}
 
   /** A running site can have deleted the marker of {@code edits} since it was listed. */
-  static void addEntries(ArchiveWriter writer, DeferredEdits edits, Path scratchDirectory)
+  static void addEntries(ArchiveWriter writer, DeferredEditMarker edits, Path scratchDirectory)
       throws IOException {
     writer.addBytes(MARKER_ENTRY, edits.encodeMarker());
     for (String name : DATABASE_NAMES) {
@@ -56,7 +56,7 @@ final class DeferredEditEntries {
       Path directory = stagingDirectory.resolve("replaced-" + directories.size());
       DurableFiles.deleteRecursively(directory);
       reader.extractFile(
-          MARKER_ENTRY, directory.resolve(DeferredEdits.MARKER_NAME), TransferProgress.NONE);
+          MARKER_ENTRY, directory.resolve(DeferredEditMarker.MARKER_NAME), TransferProgress.NONE);
       for (String name : DATABASE_NAMES) {
         if (reader.isAtEntry(ENTRY_PREFIX + name)) {
           reader.extractFile(ENTRY_PREFIX + name, directory.resolve(name), TransferProgress.NONE);

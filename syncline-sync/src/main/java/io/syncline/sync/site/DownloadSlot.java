@@ -1,6 +1,6 @@
 package io.syncline.sync.site;
 
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.files.FileLocks;

@@ -1,42 +1,53 @@
 package io.syncline.sync.site;
 
+import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.Publication;
 import io.syncline.core.migration.ResidualBatch;
+import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.partition.Partitions;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.planner.publish.Adoption;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.schema.ResidualBlocks;
-import io.syncline.storage.schema.publish.Adoption;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.sync.control.Authority;
-import io.syncline.sync.control.AuthorityOperations;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.ResidualBlocks;
+import io.syncline.storage.sqlite.PartitionStore;
+import io.syncline.sync.connection.AuthorityOperations;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
+import io.syncline.sync.control.PartitionRecords;
 import io.syncline.sync.control.SkippedPredecessor;
+import io.syncline.sync.enrollment.Authority;
+import io.syncline.sync.enrollment.EnrollmentRequest;
+import io.syncline.sync.enrollment.ResidualBlock;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.Worker;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.wire.ClockProbe;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Creates a fleet, and runs the commands that need its authority key. Thread-safe. */
 public final class Headquarters {
+  private static final int MAX_BASE_ATTEMPT_COUNT = 10;
+  private static final long BASE_RETRY_MILLIS = 250;
+
   private final Environment environment;
   private final Site site;
   private final AuthorityOperations operations;
@@ -70,6 +81,26 @@ public final class Headquarters {
       Adoption.@Nullable Request adoption,
       Clock clock,
       RandomGenerator random) {
+    return adoptOrCreateFleet(
+        directory,
+        name,
+        adoption,
+        adoption == null ? null : adoption.partitionColumn(),
+        clock,
+        random);
+  }
+
+  /**
+   * Also takes the {@code partitionColumn} of a fleet at version 0. It must equal that of {@code
+   * adoption}.
+   */
+  public static Site adoptOrCreateFleet(
+      Path directory,
+      String name,
+      Adoption.@Nullable Request adoption,
+      @Nullable String partitionColumn,
+      Clock clock,
+      RandomGenerator random) {
     CredentialsFile identity = Authority.generateFleetKeys(name, clock, random);
     try (SiteSetup setup = SiteSetup.beginSetup(directory)) {
       Path databaseFile = setup.getLayout().getDatabaseFile();
@@ -77,12 +108,19 @@ public final class Headquarters {
           adoption == null ? List.of() : Adoption.adoptDatabase(adoption, databaseFile, clock);
       try (Replica replica =
           Replica.create(databaseFile, SiteIdentity.HEADQUARTERS_SITE_ID, clock)) {
+        PartitionStore partitions = new PartitionStore(replica.getDatabase());
+        if (partitionColumn != null) {
+          partitions.enablePartitions(partitionColumn);
+        }
         applyMigrations(replica.getSchema(), migrations);
+        partitions.addNames(
+            PartitionStore.readUsedNames(replica.getDatabase(), replica.getSchema().getCatalog()));
       }
       try (ControlStore store =
           ControlStore.open(setup.getLayout().getControlFile(), identity, clock)) {
-        Authority.startChain(store, migrations, clock, random);
         try (Replica replica = Replica.open(databaseFile, clock)) {
+          Authority.startChain(
+              store, migrations, new PartitionStore(replica.getDatabase()), clock, random);
           new FleetIdentity(store).checkReplica(replica);
         }
       }
@@ -126,18 +164,63 @@ public final class Headquarters {
    */
   public CompletableFuture<Void> publishMigrations(List<Migration> migrations) {
     Publication publication = new Publication(migrations);
-    Map<Hash, Migration> migrationsByBlock = new LinkedHashMap<>();
+    return environment
+        .getEventLoop()
+        .startOperation(() -> writeBase(environment.createWorker("base"), MAX_BASE_ATTEMPT_COUNT))
+        .exceptionally(
+            failure -> {
+              LoggerFactory.getLogger(Headquarters.class)
+                  .warn(
+                      "cannot keep a snapshot of the present schema version, so a pinned site may have to raise its pin to be rebuilt: {}",
+                      Futures.unwrapFailure(failure).getMessage());
+              return false;
+            })
+        .thenCompose(unused -> publishRecords(migrations, publication));
+  }
+
+  /** Repeats the attempt until a running server has sealed the edits of headquarters. */
+  private CompletableFuture<Boolean> writeBase(Worker worker, int attemptCount) {
+    return worker
+        .submit(new MigrationBases(site)::tryWriteBase)
+        .thenCompose(
+            isWritten -> {
+              if (isWritten) {
+                return CompletableFuture.completedFuture(true);
+              } else if (attemptCount == 1) {
+                throw new SynclineException(
+                    "headquarters has edits that 'syncline serve' has not sent");
+              }
+              CompletableFuture<Boolean> delay = new CompletableFuture<>();
+              environment.getEventLoop().schedule(BASE_RETRY_MILLIS, () -> delay.complete(true));
+              return delay.thenCompose(unused -> writeBase(worker, attemptCount - 1));
+            });
+  }
+
+  private CompletableFuture<Void> publishRecords(
+      List<Migration> migrations, Publication publication) {
+    List<Supplier<ResidualBlock>> blockReaders = new ArrayList<>();
     for (Migration migration : migrations) {
-      migration
-          .getResidualEffects()
-          .listBlockHashes()
-          .forEach(hash -> migrationsByBlock.put(hash, migration));
+      ResidualEffects effects = migration.getResidualEffects();
+      for (ResidualBatch batch : effects.batches()) {
+        batch
+            .blockHashes()
+            .forEach(
+                hash ->
+                    blockReaders.add(
+                        () -> readStagedBlock(migration, hash, batch.getPartitionId())));
+      }
+      // A recipe can have values of any partition.
+      int recipePartitionId =
+          migration.getCatalog().isPartitioned()
+              ? PartitionRecords.FULL_COPY_ID
+              : Partitions.SHARED_ID;
+      effects
+          .recipeBlockHashes()
+          .forEach(
+              hash -> blockReaders.add(() -> readStagedBlock(migration, hash, recipePartitionId)));
     }
-    Iterator<byte[]> blocks =
-        migrationsByBlock.entrySet().stream()
-            .map(entry -> readStagedBlock(entry.getValue(), entry.getKey()))
-            .iterator();
-    if (migrationsByBlock.isEmpty()) {
+    Iterator<ResidualBlock> blocks = blockReaders.stream().map(Supplier::get).iterator();
+    if (blockReaders.isEmpty()) {
       return operations.publishMigrations(publication, blocks);
     }
     // Publishing makes the timestamps of the residual batches final, as a seal does.
@@ -159,10 +242,13 @@ public final class Headquarters {
     }
   }
 
-  private byte[] readStagedBlock(Migration migration, Hash blockHash) {
+  private ResidualBlock readStagedBlock(Migration migration, Hash blockHash, int partitionId) {
     try (Database database = Database.openReadOnly(site.getDatabaseFile())) {
-      return ResidualBatch.readBlock(
-          hash -> new ResidualBlocks(database).findBlock(migration, hash), blockHash);
+      return new ResidualBlock(
+          partitionId,
+          ByteString.copyFrom(
+              ResidualBatch.readBlock(
+                  hash -> new ResidualBlocks(database).findBlock(migration, hash), blockHash)));
     }
   }
 

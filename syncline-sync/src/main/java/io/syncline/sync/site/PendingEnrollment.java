@@ -2,7 +2,7 @@ package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileLocks;
 import io.syncline.sync.security.SecurityProto.StoredCredentials;

@@ -1,14 +1,23 @@
 package io.syncline.sync.site;
 
-import io.syncline.core.time.Clock;
+import io.syncline.core.SynclineException;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.migration.OldApplication;
+import io.syncline.storage.migration.PinOverride;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +27,12 @@ public final class PinFile {
 
   private PinFile() {}
 
+  /** Stores a pin that the user has set or removed, which ends a {@link PinOverride}. */
+  public static void confirmPin(Replica replica) {
+    PinOverride.permitWrites(replica.getDatabase());
+    storePin(replica);
+  }
+
   /**
    * Copies the pin of {@code replica}. A failure is only logged, so that a site on a full disk
    * still opens.
@@ -26,11 +41,20 @@ public final class PinFile {
     Path file = resolveFile(replica.getDatabase().getFile());
     OptionalInt pin = replica.getSchema().getPin();
     try {
-      if (!readPin(file).equals(pin)) {
+      int applicationVersion = replica.getSchema().getApplicationVersion();
+      List<Integer> versions =
+          pin.stream()
+              .flatMap(
+                  version ->
+                      IntStream.of(version, applicationVersion == 0 ? version : applicationVersion))
+              .distinct()
+              .boxed()
+              .toList();
+      if (!readVersions(file).equals(versions)) {
         if (pin.isPresent()) {
           Files.writeString(
               file,
-              pin.getAsInt() + "\n",
+              versions.stream().map(String::valueOf).collect(Collectors.joining(" ", "", "\n")),
               StandardOpenOption.CREATE,
               StandardOpenOption.TRUNCATE_EXISTING,
               StandardOpenOption.SYNC);
@@ -44,28 +68,52 @@ public final class PinFile {
     }
   }
 
-  /** Pins the replica in {@code snapshotFile}, which will replace the lost {@code databaseFile}. */
-  static void restorePin(Path databaseFile, Path snapshotFile, Clock clock) throws IOException {
-    OptionalInt pin = readPin(resolveFile(databaseFile));
-    if (pin.isPresent()) {
-      try (Replica replica = Replica.open(snapshotFile, clock)) {
-        int version = replica.getSchema().getVersion();
-        replica.getSchema().setPin(Math.max(pin.getAsInt(), version));
-        if (pin.getAsInt() < version) {
-          LOGGER.warn(
-              "the site was pinned to version {}, and is now pinned to the snapshot's version {}",
-              pin.getAsInt(),
-              version);
-        }
-      }
+  /** Returns the pin of the site whose replica is, or was, in {@code databaseFile}. */
+  public static OptionalInt findPin(Path databaseFile) {
+    return findVersions(databaseFile).stream().mapToInt(version -> version).findFirst();
+  }
+
+  private static List<Integer> findVersions(Path databaseFile) {
+    try {
+      return readVersions(resolveFile(databaseFile));
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("read", resolveFile(databaseFile), e);
     }
   }
 
-  private static OptionalInt readPin(Path file) throws IOException {
+  /** Returns how to replace {@code databaseFile} by a snapshot that is newer than the pin. */
+  public static String describeRemedy(Path databaseFile) {
+    return "to raise the pin to the fleet's schema version instead, delete "
+        + resolveFile(databaseFile)
+        + " and try again";
+  }
+
+  /**
+   * Pins the replica of {@code schema}, which will replace the lost {@code databaseFile}. Fails if
+   * it is newer than the pin.
+   */
+  static void restorePin(Path databaseFile, ReplicaSchema schema) {
+    OptionalInt pin = findPin(databaseFile);
+    if (pin.orElse(Integer.MAX_VALUE) < schema.getVersion()) {
+      throw new SynclineException(
+          Text.format(
+              "the site is pinned to version %d, and the snapshot has version %d; %s",
+              pin.getAsInt(), schema.getVersion(), describeRemedy(databaseFile)));
+    }
+    pin.ifPresent(schema::setPin);
+    findVersions(databaseFile).stream()
+        .reduce((first, last) -> last)
+        .ifPresent(
+            version ->
+                new OldApplication(schema.getDatabase()).setVersion(version, schema.getCatalog()));
+  }
+
+  /** Returns the pin, and then the application's version if that differs. */
+  private static List<Integer> readVersions(Path file) throws IOException {
     String text = Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
-    return text.matches("[0-9]{1,9}\n")
-        ? OptionalInt.of(Integer.parseInt(text.strip()))
-        : OptionalInt.empty();
+    return text.matches("[0-9]{1,9}( [0-9]{1,9})?\n")
+        ? Stream.of(text.strip().split(" ")).map(Integer::valueOf).toList()
+        : List.of();
   }
 
   private static Path resolveFile(Path databaseFile) {

@@ -2,6 +2,7 @@ package io.syncline.sync.site;
 
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.files.SiteOwnership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +27,7 @@ public record ScratchDirectory(Path path) implements AutoCloseable {
       }
       String prefix = "export-" + ProcessHandle.current().pid() + "-";
       Path directory = Files.createTempDirectory(parent, prefix);
-      SiteOwnership.transferToOwner(site.getLayout(), /* includesFiles= */ false);
+      SiteOwnership.transferToOwner(site.getDirectory(), /* includesFiles= */ false);
       return new ScratchDirectory(directory);
     } catch (IOException e) {
       throw FileFailures.describeFailure("create", parent, e);

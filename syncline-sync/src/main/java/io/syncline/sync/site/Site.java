@@ -2,20 +2,28 @@ package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.ResidualBlocks;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.schema.ResidualBlocks;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.rebuild.LogReplay;
+import io.syncline.storage.rebuild.RebuildPipeline;
+import io.syncline.storage.sqlite.FeatureLevelStore;
+import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
+import io.syncline.sync.control.JoinState;
+import io.syncline.sync.files.SiteOwnership;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Credentials;
 import io.syncline.sync.security.SiteIdentity;
@@ -23,12 +31,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A site's directory, open. Thread-safe; several processes may open one directory. */
 public final class Site implements AutoCloseable {
+  /** A device has no such bound, because its user waits for the merge. */
+  private static final long MAX_DEPOT_WAL_BYTES = 1_000_000_000;
+
   private final SiteLayout layout;
   private final Clock clock;
   private final ControlStore controlStore;
@@ -50,7 +62,16 @@ public final class Site implements AutoCloseable {
     }
     CredentialsFile identity = CredentialsFile.read(layout.getIdentityFile());
 
-    return new Site(layout, clock, ControlStore.open(layout.getControlFile(), identity, clock));
+    ControlStore store = ControlStore.open(layout.getControlFile(), identity, clock);
+    if (store.getView().getChainLength() == 0
+        && DatabaseFiles.hasContent(layout.getDatabaseFile())) {
+      // A new control.db receives records before the replica is open.
+      try (Database database = Database.openReadOnly(layout.getDatabaseFile())) {
+        JoinState.restoreFromCopy(store, database);
+      } catch (StorageException e) { // openReplica reports an unreadable data.db, with the remedy.
+      }
+    }
+    return new Site(layout, clock, store);
   }
 
   /**
@@ -76,6 +97,11 @@ public final class Site implements AutoCloseable {
   /** Returns the keys with the newest known certificate. */
   public Credentials getCredentials() {
     return controlStore.getView().getCredentials();
+  }
+
+  /** Returns the partitions that the site's newest signed record gives it. */
+  public Subscription getSubscription() {
+    return controlStore.getView().getSubscription(getIdentity());
   }
 
   public Clock getClock() {
@@ -146,6 +172,10 @@ public final class Site implements AutoCloseable {
     try {
       new FleetIdentity(controlStore).checkReplica(replica);
       PinFile.storePin(replica);
+      JoinState.restoreFromCopy(controlStore, replica.getDatabase());
+      if (getIdentity().role().isDepot()) {
+        replica.limitWalSize(MAX_DEPOT_WAL_BYTES);
+      }
     } catch (RuntimeException e) {
       replica.close();
       throw e;
@@ -155,9 +185,13 @@ public final class Site implements AutoCloseable {
 
   /** Opens or creates the log, which the caller confines to one thread and closes. */
   public StreamLog openLog() {
-    StreamLog log = StreamLog.open(getLogFile(), clock);
+    return openLog(layout, controlStore, clock);
+  }
+
+  private static StreamLog openLog(SiteLayout layout, ControlStore store, Clock clock) {
+    StreamLog log = StreamLog.open(layout.getLogFile(), clock);
     try {
-      new FleetIdentity(controlStore).checkLog(getLogFile(), clock);
+      new FleetIdentity(store).checkLog(layout.getLogFile(), clock);
       return log;
     } catch (RuntimeException e) {
       log.close();
@@ -187,7 +221,10 @@ public final class Site implements AutoCloseable {
     replica.applyPendingMigrations();
   }
 
-  /** Hands the published migrations that {@code replica} lacks to it, without applying them. */
+  /**
+   * Hands the feature level, the partition names and the published migrations to {@code replica},
+   * which applies none.
+   */
   public void installMigrations(Replica replica) {
     installMigrations(controlStore, replica);
   }
@@ -200,6 +237,11 @@ public final class Site implements AutoCloseable {
         store.refreshView().getSchemaVersion() > knownVersion
             ? store.listMigrations(knownVersion)
             : List.of();
+    FeatureLevelStore.raiseLevel(replica.getDatabase(), store.getView().getFeatureLevel());
+    if (store.getView().isPartitioned()) {
+      new PartitionStore(replica.getDatabase())
+          .addNames(store.getView().getPartitionRecords().getNames());
+    }
     // A snapshot has no blocks, even of a migration that it knows and has not applied.
     Stream<Migration> unapplied =
         IntStream.rangeClosed(schema.getVersion() + 1, knownVersion)
@@ -212,6 +254,19 @@ public final class Site implements AutoCloseable {
     }
   }
 
+  /** Returns the pipeline that replaces the contents of {@code replica}, which is this site's. */
+  public RebuildPipeline createRebuildPipeline(Replica replica, RebuildPipeline.Scope scope) {
+    return new RebuildPipeline(
+        replica, createLogReplay(layout, controlStore, clock), this::installMigrations, scope);
+  }
+
+  static LogReplay createLogReplay(SiteLayout layout, ControlStore store, Clock clock) {
+    // The fleet keeps every range of a revoked depot that an unrevoked one holds.
+    IntPredicate isDistrusted =
+        store.getIdentity().role().isDepot() ? depotId -> false : store.getView()::isDistrusted;
+    return new LogReplay(() -> openLog(layout, store, clock), isDistrusted);
+  }
+
   /** Consumes a snapshot file to replace the missing or corrupt {@code data.db}, atomically. */
   public void installSnapshot(Path snapshotFile) {
     installSnapshot(snapshotFile, outbox -> {});
@@ -219,7 +274,7 @@ public final class Site implements AutoCloseable {
 
   /** Calls {@code clockCheckRecorder} before it seals edits of a corrupt {@code data.db}. */
   public void installSnapshot(Path snapshotFile, Consumer<Outbox> clockCheckRecorder) {
-    SnapshotInstaller.installSnapshot(
+    SnapshotInstaller.replaceDatabase(
         layout, snapshotFile, controlStore, clock, clockCheckRecorder);
   }
 
@@ -231,7 +286,7 @@ public final class Site implements AutoCloseable {
       downloadSlot.releaseSlot();
       downloadSlot = null;
     }
-    SiteOwnership.transferToOwner(layout, /* includesFiles= */ true);
+    SiteOwnership.transferToOwner(layout.directory(), /* includesFiles= */ true);
   }
 
   SiteLayout getLayout() {

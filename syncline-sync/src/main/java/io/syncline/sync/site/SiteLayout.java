@@ -1,6 +1,8 @@
 package io.syncline.sync.site;
 
-import io.syncline.storage.schema.DropArchive;
+import io.syncline.storage.migration.DropArchive;
+import io.syncline.storage.migration.ShadowFiles;
+import io.syncline.sync.files.SiteOwnership;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,7 +11,7 @@ import java.util.List;
 public record SiteLayout(Path directory) {
   /** Written last: a directory is a site exactly if it has this file. */
   public Path getIdentityFile() {
-    return directory.resolve("identity");
+    return directory.resolve(SiteOwnership.IDENTITY_FILE_NAME);
   }
 
   public Path getDatabaseFile() {
@@ -31,6 +33,10 @@ public record SiteLayout(Path directory) {
 
   public Path getDownloadFile() {
     return getSnapshotDirectory().resolve("download.db");
+  }
+
+  Path getShadowDirectory() {
+    return directory.resolve(ShadowFiles.DIRECTORY_NAME);
   }
 
   Path getDropArchiveDirectory() {

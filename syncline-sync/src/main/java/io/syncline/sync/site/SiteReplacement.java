@@ -1,7 +1,7 @@
 package io.syncline.sync.site;
 
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.salvage.DatabaseReplacement;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileLocks;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 import io.syncline.core.SynclineException;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.files.DurableFiles;
@@ -59,6 +59,7 @@ public final class SiteSetup implements AutoCloseable {
       }
       checkUnused(layout);
       removeDefaultReadAccess(directory);
+      GroupAccess.shareNewFiles(directory);
       SiteSetup setup = new SiteSetup(layout, lockMarker(layout), isDirectoryNew);
       setup.deleteSiteFiles();
       return setup;
@@ -101,6 +102,7 @@ public final class SiteSetup implements AutoCloseable {
 
   /** Makes the directory a site. Every other file must be durable and closed. */
   public Site commitSite(CredentialsFile identity, Clock clock) {
+    GroupAccess.shareDatabase(layout);
     identity.write(layout.getIdentityFile());
     close();
     return Site.open(layout.directory(), clock);
@@ -165,6 +167,7 @@ public final class SiteSetup implements AutoCloseable {
   /** Deletes by name, so a file that a user has put here since survives. */
   private void deleteSiteFiles() {
     layout.getSqliteFiles().forEach(DatabaseFiles::deleteDatabase);
+    DurableFiles.deleteRecursively(layout.getShadowDirectory());
     DurableFiles.deleteRecursively(layout.directory().resolve(ControlStore.MARKER_FILE_NAME));
   }
 }

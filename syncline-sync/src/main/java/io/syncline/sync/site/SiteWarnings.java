@@ -1,8 +1,12 @@
 package io.syncline.sync.site;
 
+import io.syncline.pages.file.LockMonitor;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.FileWarnings;
-import io.syncline.storage.salvage.DeferredEdits;
+import io.syncline.storage.localtrigger.TriggerFailureLog;
+import io.syncline.storage.migration.PinOverride;
+import io.syncline.storage.report.ViolationReview;
+import io.syncline.storage.salvage.DeferredEditMarker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +18,10 @@ public final class SiteWarnings {
   /** Returns the most urgent warning first. */
   public static List<String> listWarnings(Site site, Replica replica) {
     List<String> warnings = new ArrayList<>();
+    PinOverride.findWarning(replica.getDatabase()).ifPresent(warnings::add);
+    warnings.addAll(LockMonitor.listWarnings(replica.getDatabase().getFile()));
     try {
-      DeferredEdits.listMarked(site.getDirectory())
+      DeferredEditMarker.listMarked(site.getDirectory())
           .forEach(edits -> warnings.add(edits.formatWarning(replica.getSchema())));
     } catch (IOException e) {
       warnings.add("cannot check for the unsent edits that a restore has deferred: " + e);
@@ -25,6 +31,13 @@ public final class SiteWarnings {
             replica.getDatabase(),
             replica.getSchema().getCatalog(),
             site.getClock().getEpochMillis()));
+    warnings.addAll(TriggerFailureLog.listWarnings(replica.getDatabase()));
+    createViolationReview(replica).findWarning().ifPresent(warnings::add);
     return warnings;
+  }
+
+  public static ViolationReview createViolationReview(Replica replica) {
+    return new ViolationReview(
+        replica.getDatabase(), replica.getSchema().getCatalog(), replica.getSiteId());
   }
 }

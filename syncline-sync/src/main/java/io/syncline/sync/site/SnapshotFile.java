@@ -5,18 +5,22 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.Replica;
+import io.syncline.storage.SubscriptionCopier;
 import io.syncline.storage.collection.SnapshotRecovery;
 import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.migration.MigrationStore;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxEditor;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.control.OmittedBlocks;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -26,8 +30,8 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A snapshot with the fleet's control records and no private key, for joining without a depot. */
 public final class SnapshotFile {
@@ -88,12 +92,17 @@ public final class SnapshotFile {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path copyFile = scratch.path().resolve("copy.db");
       Path snapshot = scratch.path().resolve(DATABASE_ENTRY);
+      boolean hasVerifiedTimes;
       try (Replica replica = site.openReplica()) {
         // With this sample, a later snapshot measures a correction of the clock.
         replica.getOutbox().recordClockSample();
         DatabaseFiles.copyPages(replica.getDatabase(), copyFile);
         FileWarnings.expectEditsOfCopy(replica.getDatabase(), site.getClock().getEpochMillis());
         boolean clearsWallTimes = hasClockErrorEvidence(replica.getOutbox(), site.getClock());
+        hasVerifiedTimes =
+            clearsWallTimes
+                || (replica.getOutbox().isClockConfirmedByUptime()
+                    && replica.getOutbox().measureSleepSinceCheck() <= Clock.MAX_SKEW_MILLIS);
         try (Replica copy = Replica.open(copyFile, site.getClock())) {
           if (clearsWallTimes) {
             new OutboxEditor(copy.getDatabase(), copy.getSchema().getCatalog()).clearWallTimes();
@@ -115,7 +124,7 @@ public final class SnapshotFile {
             addRecords(writer, site);
             writer.addBytes(
                 WALL_TIME_ENTRY,
-                ByteBuffer.allocate(Long.BYTES).putLong(site.getClock().getEpochMillis()).array());
+                new SnapshotClock(site.getClock().getEpochMillis(), hasVerifiedTimes).encode());
             addUnsentBatches(writer, copyFile, site.getClock());
             writer.addFile(DATABASE_ENTRY, snapshot);
           });
@@ -163,6 +172,7 @@ public final class SnapshotFile {
     importSnapshot(
         site,
         file,
+        null,
         batchFiles -> {
           throw createUnsentEditsError(file);
         },
@@ -172,10 +182,13 @@ public final class SnapshotFile {
   /**
    * Passes the files of the snapshot's unsent batches, if it has any, to {@code batchPublisher}
    * before the merge. Calls {@code clockCheckRecorder} before it seals edits of a corrupt file.
+   *
+   * @param writeTime when the file was written, by another clock than its device's; or null
    */
   public static void importSnapshot(
       Site site,
       Path file,
+      @Nullable Instant writeTime,
       Consumer<List<Path>> batchPublisher,
       Consumer<Outbox> clockCheckRecorder) {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
@@ -186,18 +199,19 @@ public final class SnapshotFile {
               site.getControlStore(),
               snapshot,
               TransferProgress.NONE,
-              wallMillis -> {
-                if (wallMillis > site.getClock().getEpochMillis() + Clock.MAX_SKEW_MILLIS) {
-                  throw new SynclineException(
-                      Text.format(
-                          "%s has unsent edits of a device whose clock read %s; correct that clock and write the snapshot again",
-                          file, Instant.ofEpochMilli(wallMillis)));
-                }
-              });
+              deviceClock -> deviceClock.checkTime(file, site.getClock(), writeTime));
+      boolean isInstalled = new CorruptDatabase(site).confirmCorruption() || !site.hasDatabase();
+      SubscriptionCopier.restrictSnapshot(
+          snapshot,
+          isInstalled
+              ? site.getSubscription()
+              : SubscriptionCopier.readSubscription(site.getDatabaseFile())
+                  .intersectWith(SubscriptionCopier.readSubscription(snapshot)),
+          site.getClock());
       if (!batchFiles.isEmpty()) {
         batchPublisher.accept(batchFiles);
       }
-      if (new CorruptDatabase(site).confirmCorruption() || !site.hasDatabase()) {
+      if (isInstalled) {
         site.installSnapshot(snapshot, clockCheckRecorder);
         return;
       }
@@ -218,7 +232,7 @@ public final class SnapshotFile {
         store,
         target,
         progress,
-        wallMillis -> {
+        deviceClock -> {
           throw createUnsentEditsError(file);
         });
   }
@@ -230,7 +244,7 @@ public final class SnapshotFile {
   }
 
   /**
-   * Passes the wall time of a file with unsent edits to {@code unsentEditCheck}, which can throw.
+   * Passes the clock of a file with unsent edits to {@code unsentEditCheck}, which can throw.
    * Returns the files beside {@code target} that hold their batches.
    */
   private static List<Path> extractSnapshot(
@@ -238,8 +252,9 @@ public final class SnapshotFile {
       ControlStore store,
       Path target,
       TransferProgress progress,
-      LongConsumer unsentEditCheck) {
+      Consumer<SnapshotClock> unsentEditCheck) {
     List<Path> batchFiles = new ArrayList<>();
+    List<Path> blockFiles = new ArrayList<>();
     try {
       store.importRecords(
           ArchiveReader.readArchive(
@@ -251,12 +266,13 @@ public final class SnapshotFile {
                       file + " is a snapshot of another fleet than that of the credentials");
                 }
                 while (reader.isAtEntry(BLOCK_ENTRY)) {
-                  store.importRecords(reader.readBytes(BLOCK_ENTRY));
+                  blockFiles.add(target.resolveSibling(BLOCK_ENTRY + blockFiles.size()));
+                  reader.extractFile(
+                      BLOCK_ENTRY, blockFiles.get(blockFiles.size() - 1), TransferProgress.NONE);
                 }
                 byte[] records = reader.readBytes(RECORDS_ENTRY);
                 if (reader.isAtEntry(WALL_TIME_ENTRY)) {
-                  unsentEditCheck.accept(
-                      ByteBuffer.wrap(reader.readBytes(WALL_TIME_ENTRY)).getLong());
+                  unsentEditCheck.accept(SnapshotClock.decode(reader.readBytes(WALL_TIME_ENTRY)));
                   while (reader.isAtEntry(BATCH_ENTRY)) {
                     Path batchFile = target.resolveSibling(BATCH_ENTRY + batchFiles.size());
                     reader.extractFile(BATCH_ENTRY, batchFile, TransferProgress.NONE);
@@ -266,10 +282,33 @@ public final class SnapshotFile {
                 reader.extractFile(DATABASE_ENTRY, target, progress);
                 return records;
               }));
+      importBlocks(blockFiles, store, target);
       return batchFiles;
     } catch (RuntimeException e) {
       DurableFiles.deleteRecursively(target);
       throw e;
+    } finally {
+      blockFiles.forEach(DurableFiles::deleteRecursively);
+    }
+  }
+
+  /** Needs the migrations in {@code store}, which determine the omitted blocks. */
+  private static void importBlocks(List<Path> blockFiles, ControlStore store, Path snapshot) {
+    if (blockFiles.isEmpty()) {
+      return;
+    }
+    try (Database database = Database.openReadOnly(snapshot)) {
+      OmittedBlocks omitted =
+          new OmittedBlocks(
+              store,
+              Math.min(
+                  OmittedBlocks.readJoinVersion(store),
+                  new MigrationStore(database).getAppliedVersion()));
+      for (Path blockFile : blockFiles) {
+        store.importRecords(Files.readAllBytes(blockFile), omitted);
+      }
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("read the blocks of", snapshot, e);
     }
   }
 

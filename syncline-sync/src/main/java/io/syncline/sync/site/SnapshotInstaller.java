@@ -1,19 +1,22 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.rebuild.RebuildPipeline;
 import io.syncline.storage.salvage.DatabaseReplacement;
 import io.syncline.storage.salvage.PlainDatabaseTransfer;
 import io.syncline.storage.salvage.ReplicaSalvage;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.control.JoinState;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.security.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,71 +27,106 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes a snapshot the {@code data.db} of a site whose file is missing or corrupt. */
+/**
+ * Makes a snapshot the {@code data.db} of a site that joins, or whose file is missing or corrupt.
+ */
 public final class SnapshotInstaller {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotInstaller.class);
 
   private SnapshotInstaller() {}
 
   /**
-   * Consumes {@code snapshotFile}. Changes nothing if another process has installed a snapshot
-   * meanwhile. A corrupt file is copied to a subdirectory {@code corrupt-N}. Blocks.
+   * Consumes {@code snapshotFile} to create the first {@code data.db} of a site. Blocks.
+   *
+   * @param initializer stores the site's own state, such as its pin, before any migration
    */
-  public static void installSnapshot(
-      SiteLayout layout, Path snapshotFile, ControlStore store, Clock clock) {
-    installSnapshot(layout, snapshotFile, store, clock, outbox -> {});
+  public static void createDatabase(
+      SiteLayout layout,
+      Path snapshotFile,
+      ControlStore store,
+      Clock clock,
+      Consumer<Replica> initializer) {
+    try (SiteReplacement replacement = new SiteReplacement(layout)) {
+      stageReplica(
+          snapshotFile,
+          store,
+          clock,
+          staged -> {
+            initializer.accept(staged);
+            buildInitialState(layout, store, staged);
+          });
+      replacement.createDatabase(snapshotFile);
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("create", layout.getDatabaseFile(), e);
+    } finally {
+      DatabaseFiles.deleteDatabase(snapshotFile);
+    }
   }
 
-  /** Passes {@code clockCheckRecorder} to the salvage of a corrupt file. */
-  public static void installSnapshot(
+  /**
+   * Consumes {@code snapshotFile}. Changes nothing if another process has installed a snapshot
+   * meanwhile. A corrupt file is copied to a subdirectory {@code corrupt-N}, and its salvage gets
+   * {@code clockCheckRecorder}. Blocks.
+   */
+  static void replaceDatabase(
       SiteLayout layout,
       Path snapshotFile,
       ControlStore store,
       Clock clock,
       Consumer<Outbox> clockCheckRecorder) {
     Path file = layout.getDatabaseFile();
-    try {
-      createReplica(snapshotFile, store.getIdentity().siteId(), clock);
-      try (SiteReplacement replacement = new SiteReplacement(layout)) {
-        boolean isMarked = Files.exists(layout.getCorruptionMarkerFile());
-        if (!DatabaseFiles.hasContent(file)) {
-          if (isMarked) {
-            LOGGER.warn(
-                "the corrupt {} is now missing or empty, so none of its unsent edits and local objects is kept",
-                file);
-          }
-          PinFile.restorePin(file, snapshotFile, clock);
-          replacement.createDatabase(snapshotFile);
-        } else if (!isMarked && CorruptReplica.isPlainDatabase(file)) {
-          LOGGER.warn(
-              "{} has no table of Syncline, so the site's previous file and its unsent edits are lost",
-              file);
-          PinFile.restorePin(file, snapshotFile, clock);
-          replaceCorruptFile(
-              layout,
-              replacement,
-              snapshotFile,
-              clock,
-              "local objects",
-              PlainDatabaseTransfer::copyObjects);
-        } else if (isMarked) {
-          PinFile.restorePin(file, snapshotFile, clock);
-          replaceCorruptFile(
-              layout,
-              replacement,
-              snapshotFile,
-              clock,
-              "unsent edits and local objects",
-              (previousFile, replica) ->
-                  ReplicaSalvage.copyIntoSnapshot(
-                      previousFile,
-                      replica,
-                      replacement.getScratchDirectory(),
-                      store::findResidualBlock,
-                      clockCheckRecorder));
-        }
-        Files.deleteIfExists(layout.getCorruptionMarkerFile());
+    try (SiteReplacement replacement = new SiteReplacement(layout)) {
+      boolean isMarked = Files.exists(layout.getCorruptionMarkerFile());
+      if (!isMarked && DatabaseFiles.hasContent(file) && !CorruptReplica.isPlainDatabase(file)) {
+        return;
       }
+      stageReplica(
+          snapshotFile,
+          store,
+          clock,
+          staged -> {
+            PinFile.restorePin(file, staged.getSchema());
+            // A salvage builds the state itself. Headquarters migrates only beside its archive.
+            if (!(isMarked && DatabaseFiles.hasContent(file))
+                && store.getIdentity().role() != Role.HEADQUARTERS) {
+              buildInitialState(layout, store, staged);
+            }
+          });
+      if (!DatabaseFiles.hasContent(file)) {
+        if (isMarked) {
+          LOGGER.warn(
+              "the corrupt {} is now missing or empty, so none of its unsent edits and local objects is kept",
+              file);
+        }
+        replacement.createDatabase(snapshotFile);
+      } else if (isMarked) {
+        replaceCorruptFile(
+            layout,
+            replacement,
+            snapshotFile,
+            clock,
+            "unsent edits and local objects",
+            (previousFile, replica) ->
+                ReplicaSalvage.copyIntoSnapshot(
+                    previousFile,
+                    replica,
+                    replacement.getScratchDirectory(),
+                    store::findResidualBlock,
+                    Site.createLogReplay(layout, store, clock)::mergeLog,
+                    clockCheckRecorder));
+      } else {
+        LOGGER.warn(
+            "{} has no table of Syncline, so the site's previous file and its unsent edits are lost",
+            file);
+        replaceCorruptFile(
+            layout,
+            replacement,
+            snapshotFile,
+            clock,
+            "local objects",
+            PlainDatabaseTransfer::copyObjects);
+      }
+      Files.deleteIfExists(layout.getCorruptionMarkerFile());
     } catch (IOException e) {
       throw FileFailures.describeFailure("replace", file, e);
     } finally {
@@ -96,13 +134,24 @@ public final class SnapshotInstaller {
     }
   }
 
-  /** Edits of {@code siteId} in the snapshot show that another file can have assigned its keys. */
-  private static void createReplica(Path snapshotFile, int siteId, Clock clock) {
-    try (Replica replica = Replica.createFromSnapshot(snapshotFile, siteId, clock)) {
-      if (new AppliedBatches(replica.getDatabase()).getMaxClocks().containsKey(siteId)) {
-        KeyCounters.skipKeys(replica.getDatabase(), replica.getSchema().getCatalog());
+  /** Edits of the site in the snapshot show that another file can have assigned its keys. */
+  private static void stageReplica(
+      Path snapshotFile, ControlStore store, Clock clock, Consumer<Replica> work) {
+    int siteId = store.getIdentity().siteId();
+    try (Replica staged = Replica.createFromSnapshot(snapshotFile, siteId, clock)) {
+      if (new AppliedBatches(staged.getDatabase()).getMaxClocks().containsKey(siteId)) {
+        KeyCounters.skipKeys(staged.getDatabase(), staged.getSchema().getCatalog());
       }
+      work.accept(staged);
+      JoinState.writeCopy(store, staged.getDatabase());
     }
+  }
+
+  private static void buildInitialState(SiteLayout layout, ControlStore store, Replica staged) {
+    RebuildPipeline.buildInitialState(
+        staged,
+        replica -> Site.installMigrations(store, replica),
+        Site.createLogReplay(layout, store, staged.getSchema().getClock()));
   }
 
   private static void replaceCorruptFile(

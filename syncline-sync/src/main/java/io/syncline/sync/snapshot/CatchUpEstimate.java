@@ -12,7 +12,8 @@ public record CatchUpEstimate(
   /** Merging the changed rows of a week, per byte of the snapshot. */
   public static final double CHANGED_ROWS_SECONDS_PER_BYTE = 25e-9;
 
-  private static final double MERGE_SECONDS_PER_BYTE = 15e-9;
+  /** Merging a byte of the log, apart from its edits. */
+  public static final double MERGE_SECONDS_PER_BYTE = 15e-9;
 
   /** Writing the snapshot at the depot, and loading it at the device. */
   private static final double STORAGE_SECONDS_PER_BYTE = 5e-9;
@@ -21,6 +22,11 @@ public record CatchUpEstimate(
   private static final double TRANSFER_SECONDS_PER_BYTE = 3.5e-9;
 
   private static final double COMPRESSION_RATIO = 2.2;
+
+  /** Returns the time to build, transfer and load a snapshot on a link of unlimited speed. */
+  public static double estimateSnapshotSeconds(long databaseByteCount) {
+    return databaseByteCount * (STORAGE_SECONDS_PER_BYTE + TRANSFER_SECONDS_PER_BYTE);
+  }
 
   /** Returns whether the snapshot has fewer bytes than the backlog, even if incompressible. */
   public boolean isSnapshotSmaller() {

@@ -7,7 +7,7 @@ import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.snapshot.SnapshotProto.Chunk;

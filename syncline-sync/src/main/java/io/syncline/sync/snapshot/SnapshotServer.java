@@ -1,29 +1,26 @@
 package io.syncline.sync.snapshot;
 
-import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.runtime.Environment;
-import io.syncline.sync.runtime.EventLoop.Timer;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Worker;
-import io.syncline.sync.snapshot.SnapshotProto.Manifest;
+import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.snapshot.SnapshotProto.Erasure;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
+import io.syncline.sync.snapshot.SnapshotSource.Variant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds and caches a depot's snapshots. Peers read a finished file and never the database, so a
@@ -31,64 +28,42 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotServer implements AutoCloseable {
   private static final String FILE_PREFIX = "served-";
-  private static final int MAX_SNAPSHOT_COUNT = 3;
-  private static final long UNUSED_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(30);
 
-  /** A build that takes a second or more is reused, so that builds take a tenth of the time. */
-  private static final long MIN_REUSED_BUILD_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private static final int REUSE_FACTOR = 10;
-
-  /** A catch-up pulls the log afterwards, and merges this many edits in the time of a build. */
-  private static final long MAX_CATCH_UP_EDIT_COUNT = 1_000_000;
-
-  private static final int CATCH_UP_REUSE_FACTOR = 100;
+  /** The number of variants whose snapshot is kept while no upload reads it. */
+  private static final int MAX_IDLE_VARIANT_COUNT = 3;
 
   private final Environment environment;
   private final Path directory;
-  private final Function<Path, CompletableFuture<Void>> snapshotWriter;
+  private final SnapshotSource source;
   private final Worker buildWorker;
   private final ChunkWorkers chunkWorkers;
   private final UploadSlots uploadSlots = new UploadSlots();
 
-  /** Oldest first. */
-  private final List<ServedSnapshot> snapshots = new ArrayList<>();
+  /** The least recently requested is first. */
+  private final Map<Variant, SnapshotCache> caches = new LinkedHashMap<>();
 
-  private @Nullable ServedSnapshot cachedSnapshot;
-  private @Nullable CompletableFuture<ServedSnapshot> runningBuild;
+  private Variant lastCatchUpVariant = Variant.COMPLETE;
   private Supplier<StreamLog> logOpener =
       () -> {
         throw new SynclineException("the depot serves only whole snapshots");
       };
-  private Timer expiryTimer = () -> {};
   private IntSupplier versionSource = () -> 0;
-  private int builtSchemaVersion;
   private long mergedEditCount;
-  private long builtEditCount;
-  private long buildEndNanos;
-
-  /** The duration of the cached snapshot's build, or 0 if it is not reused. */
-  private long reusedBuildNanos;
-
   private int buildCount;
-  private int invalidationCount;
   private boolean isClosed;
 
-  /** Creates a server. {@code snapshotWriter} is called on the event loop, and completes on it. */
-  public SnapshotServer(
-      Environment environment,
-      Path directory,
-      Function<Path, CompletableFuture<Void>> snapshotWriter) {
+  public SnapshotServer(Environment environment, Path directory, SnapshotSource source) {
     this.environment = environment;
     this.directory = directory;
-    this.snapshotWriter = snapshotWriter;
+    this.source = source;
     this.buildWorker = environment.createWorker("snapshot");
     this.chunkWorkers = new ChunkWorkers(environment);
     buildWorker.execute(() -> deleteFiles(FILE_PREFIX));
   }
 
   /**
-   * Starts building the snapshot that a device will request after its push and its migrations.
+   * Starts building the snapshot that a device will probably request after its push and its
+   * migrations.
    *
    * @param editCount the number of edits that this depot has merged since it started
    */
@@ -96,7 +71,8 @@ public final class SnapshotServer implements AutoCloseable {
     mergedEditCount = editCount;
     // The device may be resuming, so only its own request may replace the cached snapshot.
     Futures.handleOutcome(
-        acquireSnapshot(ManifestRequest.newBuilder().setIsResuming(true).build()),
+        acquireSnapshot(
+            ManifestRequest.newBuilder().setIsResuming(true).build(), lastCatchUpVariant),
         snapshot -> {},
         failure -> {}); // The device's request builds again and reports the failure.
   }
@@ -113,16 +89,13 @@ public final class SnapshotServer implements AutoCloseable {
 
   /** Makes the next request build a new snapshot. Running uploads go on. */
   public void invalidateSnapshot() {
-    invalidationCount++;
-    cachedSnapshot = null;
-    deleteUnusedSnapshots();
+    caches.values().forEach(SnapshotCache::invalidateSnapshot);
   }
 
   @Override
   public void close() {
     isClosed = true;
-    expiryTimer.cancel();
-    List.copyOf(snapshots).forEach(this::deleteSnapshot);
+    caches.values().forEach(SnapshotCache::close);
   }
 
   Environment getEnvironment() {
@@ -141,79 +114,54 @@ public final class SnapshotServer implements AutoCloseable {
     return chunkWorkers;
   }
 
-  CompletableFuture<ServedSnapshot> acquireSnapshot(ManifestRequest request) {
+  int getSchemaVersion() {
+    return versionSource.getAsInt();
+  }
+
+  long getMergedEditCount() {
+    return mergedEditCount;
+  }
+
+  CompletableFuture<ServedSnapshot> acquireSnapshot(
+      ManifestRequest request, Erasure erasure, SiteIdentity site) {
+    return source
+        .selectVariant(site, request.getMaxSchemaVersion(), erasure)
+        .thenCompose(variant -> acquireSnapshot(request, variant));
+  }
+
+  private CompletableFuture<ServedSnapshot> acquireSnapshot(
+      ManifestRequest request, Variant variant) {
     if (isClosed) {
-      return CompletableFuture.failedFuture(createShutdownError());
+      return CompletableFuture.failedFuture(SnapshotCache.createShutdownError());
     }
-    if (request.getIsFresh()) {
-      return Objects.requireNonNullElse(runningBuild, CompletableFuture.completedFuture(true))
-          .handle((result, failure) -> true)
-          .thenCompose(
-              unused -> {
-                invalidateSnapshot();
-                return acquireSnapshot(ManifestRequest.getDefaultInstance());
-              });
+    if (request.getIsCatchUp()) {
+      lastCatchUpVariant = variant;
     }
-    int reuseFactor =
-        request.getIsCatchUp() && mergedEditCount - builtEditCount < MAX_CATCH_UP_EDIT_COUNT
-            ? CATCH_UP_REUSE_FACTOR
-            : REUSE_FACTOR;
-    if (cachedSnapshot != null
-        && (request.getIsResuming() || builtSchemaVersion == versionSource.getAsInt())
-        && (request.getIsResuming()
-            || snapshots.size() >= MAX_SNAPSHOT_COUNT
-            || getNowNanos() - buildEndNanos < reusedBuildNanos * reuseFactor)) {
-      return CompletableFuture.completedFuture(cachedSnapshot);
-    }
-    if (runningBuild == null || runningBuild.isDone()) {
-      invalidateSnapshot();
-      runningBuild = buildSnapshot();
-    }
-    return runningBuild;
+    SnapshotCache cache =
+        Objects.requireNonNullElseGet(
+            caches.remove(variant),
+            () ->
+                new SnapshotCache(this, buildWorker, file -> source.writeSnapshot(variant, file)));
+    caches.put(variant, cache);
+    return cache.acquireSnapshot(request);
   }
 
-  /** Deletes what no upload reads, but keeps the cached snapshot for a while. */
+  /** Deletes what no upload reads, but keeps the snapshots of the latest variants for a while. */
   void deleteUnusedSnapshots() {
-    expiryTimer.cancel();
-    for (ServedSnapshot snapshot : List.copyOf(snapshots)) {
-      if (!snapshot.uploads().isEmpty()) {
-        continue;
-      }
-      if (snapshot.equals(cachedSnapshot)) {
-        expiryTimer =
-            environment.getEventLoop().schedule(UNUSED_RETENTION_MILLIS, this::invalidateSnapshot);
-      } else {
-        deleteSnapshot(snapshot);
-      }
+    List<SnapshotCache> idleCaches =
+        caches.values().stream().filter(SnapshotCache::isIdle).toList();
+    for (int index = 0; index < idleCaches.size() - MAX_IDLE_VARIANT_COUNT; index++) {
+      caches.values().remove(idleCaches.get(index));
+      idleCaches.get(index).close();
     }
+    caches.values().forEach(SnapshotCache::deleteUnusedSnapshots);
   }
 
-  private CompletableFuture<ServedSnapshot> buildSnapshot() {
-    String name = FILE_PREFIX + ++buildCount + ".db";
-    Path path = directory.resolve(name);
-    long startNanos = getNowNanos();
-    int initialInvalidationCount = invalidationCount;
-    builtEditCount = mergedEditCount;
-    builtSchemaVersion = versionSource.getAsInt();
-    return buildWorker
-        .submitAction(this::createDirectory)
-        .thenCompose(unused -> snapshotWriter.apply(path))
-        .thenCompose(unused -> buildWorker.submit(() -> ChunkedFile.openForReading(path)))
-        .thenCompose(
-            file -> chunkWorkers.hashChunks(file).thenApply(hashes -> addSnapshot(file, hashes)))
-        .whenComplete(
-            (snapshot, failure) -> {
-              if (failure != null) {
-                buildWorker.execute(() -> deleteFiles(name));
-              } else if (invalidationCount == initialInvalidationCount) {
-                cacheSnapshot(snapshot, getNowNanos() - startNanos);
-              }
-              // By then the waiting uploads, if any is left, have taken the snapshot.
-              environment.getEventLoop().execute(this::deleteUnusedSnapshots);
-            });
+  Path allocateFile() {
+    return directory.resolve(FILE_PREFIX + ++buildCount + ".db");
   }
 
-  private void createDirectory() {
+  void createDirectory() {
     try {
       DurableFiles.createPrivateDirectory(directory);
     } catch (IOException e) {
@@ -221,43 +169,7 @@ public final class SnapshotServer implements AutoCloseable {
     }
   }
 
-  private ServedSnapshot addSnapshot(ChunkedFile file, List<ByteString> hashes) {
-    if (isClosed) {
-      file.closeFile();
-      throw createShutdownError();
-    }
-    if (snapshots.size() >= MAX_SNAPSHOT_COUNT) {
-      ServedSnapshot oldest = snapshots.get(0);
-      List.copyOf(oldest.uploads()).forEach(upload -> upload.failUpload("a newer one replaced it"));
-    }
-    Manifest manifest =
-        Manifest.newBuilder().setByteCount(file.getByteCount()).addAllChunkHashes(hashes).build();
-    ServedSnapshot snapshot =
-        new ServedSnapshot(
-            file,
-            new CompressedChunks(file),
-            new ChangeFiles(environment, file.getFile()),
-            manifest,
-            new LinkedHashSet<>());
-    snapshots.add(snapshot);
-    return snapshot;
-  }
-
-  private void cacheSnapshot(ServedSnapshot snapshot, long buildNanos) {
-    cachedSnapshot = snapshot;
-    buildEndNanos = getNowNanos();
-    reusedBuildNanos = buildNanos < MIN_REUSED_BUILD_NANOS ? 0 : buildNanos;
-  }
-
-  private void deleteSnapshot(ServedSnapshot snapshot) {
-    snapshots.remove(snapshot);
-    snapshot.changeFiles().deleteFiles(buildWorker);
-    snapshot.file().closeFile();
-    buildWorker.execute(() -> DurableFiles.deleteRecursively(snapshot.file().getFile()));
-    buildWorker.execute(snapshot.compressedChunks()::deleteFile);
-  }
-
-  private void deleteFiles(String namePrefix) {
+  void deleteFiles(String namePrefix) {
     try {
       if (Files.isDirectory(directory)) {
         DurableFiles.listDirectory(directory).stream()
@@ -267,13 +179,5 @@ public final class SnapshotServer implements AutoCloseable {
     } catch (IOException e) {
       throw FileFailures.describeFailure("list", directory, e);
     }
-  }
-
-  private static SynclineException createShutdownError() {
-    return new SynclineException("the depot is shutting down");
-  }
-
-  private long getNowNanos() {
-    return environment.getClock().getMonotonicNanos();
   }
 }

@@ -7,6 +7,7 @@ import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.EventLoop.Timer;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.snapshot.SnapshotProto.ChangesRequest;
+import io.syncline.sync.snapshot.SnapshotProto.Erasure;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotRequest;
 import io.syncline.sync.snapshot.SnapshotProto.SnapshotResponse;
@@ -53,9 +54,10 @@ public final class SnapshotUpload {
       case MANIFEST ->
           startTransfer(
               request.getManifest(),
+              request.getErasure(),
               acquired ->
                   sendProgress(SnapshotResponse.newBuilder().setManifest(acquired.manifest())));
-      case CHANGES -> startChangeTransfer(request.getChanges());
+      case CHANGES -> startChangeTransfer(request.getChanges(), request.getErasure());
       case CHUNK_INDEX -> queueChunk(request);
       case IS_FINISHED -> releaseSnapshot();
       case IS_HEARTBEAT -> {
@@ -97,9 +99,10 @@ public final class SnapshotUpload {
     sender.accept(SnapshotResponse.newBuilder().setFailure(reason).build());
   }
 
-  private void startChangeTransfer(ChangesRequest request) {
+  private void startChangeTransfer(ChangesRequest request, Erasure erasure) {
     startTransfer(
         ManifestRequest.newBuilder().setIsResuming(true).build(),
+        erasure,
         acquired ->
             handleIfCurrent(
                 acquired.changeFiles().acquireFile(request, server.getLogOpener()),
@@ -121,13 +124,14 @@ public final class SnapshotUpload {
         });
   }
 
-  private void startTransfer(ManifestRequest request, Consumer<ServedSnapshot> onAcquired) {
+  private void startTransfer(
+      ManifestRequest request, Erasure erasure, Consumer<ServedSnapshot> onAcquired) {
     releaseSnapshot();
     handleIfCurrent(
         server
             .getUploadSlots()
             .acquireSlot(this)
-            .thenCompose(unused -> server.acquireSnapshot(request)),
+            .thenCompose(unused -> server.acquireSnapshot(request, erasure, connection.getPeer())),
         acquired -> {
           snapshot = acquired;
           acquired.uploads().add(this);

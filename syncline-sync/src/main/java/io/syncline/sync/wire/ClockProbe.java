@@ -2,7 +2,7 @@ package io.syncline.sync.wire;
 
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
-import io.syncline.sync.control.ControlService;
+import io.syncline.sync.connection.ControlService;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Message;

@@ -6,8 +6,8 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
-import io.syncline.sync.control.ControlService;
-import io.syncline.sync.control.PeerVersion;
+import io.syncline.sync.connection.ControlService;
+import io.syncline.sync.connection.PeerVersion;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.runtime.Connection;
@@ -40,6 +40,8 @@ public final class Link implements ConnectionHandler {
   private static final int MAX_HEARTBEAT_BYTES = 256;
 
   private static final int MAX_IDLE_HANDSHAKE_HEARTBEAT_COUNT = 60;
+
+  private static final int MAX_LINGERING_HEARTBEAT_COUNT = 3;
   private static final long MAX_DRIFT_MILLIS_PER_HEARTBEAT = 1;
 
   private final TrafficCounters counters;
@@ -59,6 +61,7 @@ public final class Link implements ConnectionHandler {
   private boolean isSuspended;
   private boolean canLinger;
   private boolean isLingering;
+  private int lingeringHeartbeatCount;
   private boolean hasNewFrame;
   private boolean isReceivingFrame;
 
@@ -113,11 +116,6 @@ public final class Link implements ConnectionHandler {
   /** Valid once a message has arrived. */
   public PeerVersion getPeerVersion() {
     return ControlService.getPeerVersion(getConnection());
-  }
-
-  /** Returns the highest protocol version that both ends speak. */
-  public int getProtocolVersion() {
-    return getPeerVersion().getProtocolVersion();
   }
 
   public boolean isOpen() {
@@ -310,13 +308,25 @@ public final class Link implements ConnectionHandler {
   /**
    * Makes {@link #closeWithFailure} discard input instead of closing the connection, which with
    * unread input would reset it and lose the refusal. The owner later calls {@link
-   * #closeConnection}.
+   * #tryFinishLingering}.
    */
   public void enableLingering() {
     canLinger = true;
   }
 
-  public void closeConnection() {
+  /**
+   * Call it on each heartbeat. Closes the connection of a closed link once the peer has had time to
+   * read the refusal, and returns whether it is closed.
+   */
+  public boolean tryFinishLingering() {
+    if (!isClosed || (isLingering && ++lingeringHeartbeatCount <= MAX_LINGERING_HEARTBEAT_COUNT)) {
+      return false;
+    }
+    closeConnection();
+    return true;
+  }
+
+  private void closeConnection() {
     if (connection != null) {
       connection.close();
     }

@@ -1,16 +1,20 @@
 package io.syncline.sync.wire;
 
 import com.google.protobuf.ByteString;
+import io.syncline.core.batch.PartitionGroup;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.VectorDigest;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.Fetch;
 import io.syncline.sync.protocol.wire.FetchInterval;
 import io.syncline.sync.protocol.wire.Vector;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,49 +54,107 @@ public final class VectorCodec {
     return offsets;
   }
 
+  public static Vector encodeHeads(List<StreamHead> heads) {
+    Vector.Builder encoded = Vector.newBuilder();
+    heads.forEach(head -> encoded.addStreamIds(head.streamId()).addOffsets(head.offset()));
+    if (heads.stream().anyMatch(head -> head.partitionId() != 0)) {
+      heads.forEach(head -> encoded.addPartitionIds(head.partitionId()));
+    }
+    return encoded.build();
+  }
+
   public static VersionVector decodeVector(Vector encoded) {
-    return new VersionVector(decodeOffsets(encoded));
+    return applyDifference(new VersionVector(), encoded);
   }
 
   /** Returns the entries that turn {@code base} into {@code target}. */
   public static Vector encodeDifference(VersionVector base, VersionVector target) {
-    Map<Long, Long> changes = new TreeMap<>();
-    base.listMissing(target).forEach(gap -> changes.put(gap.streamId(), gap.endOffset()));
-    target.listMissing(base).forEach(gap -> changes.put(gap.streamId(), gap.startOffset()));
-    return encodeOffsets(changes);
+    return encodeHeads(base.listChanges(target));
   }
 
   public static VersionVector applyDifference(VersionVector base, Vector difference) {
+    int count = difference.getStreamIdsCount();
+    boolean hasPartitions = difference.getPartitionIdsCount() > 0;
+    if (difference.getOffsetsCount() != count
+        || (hasPartitions && difference.getPartitionIdsCount() != count)) {
+      throw new ProtocolException(
+          "a vector has different numbers of stream ids and offsets or partition ids");
+    }
+
     VersionVector target = base.createCopy();
-    decodeOffsets(difference).forEach(target::setOffset);
+    for (int index = 0; index < count; index++) {
+      target.setHead(
+          new StreamHead(
+              hasPartitions ? checkPartitionId(difference.getPartitionIds(index)) : 0,
+              difference.getStreamIds(index),
+              checkOffset(difference.getOffsets(index))));
+    }
+    target.createCheckpointsIfDue();
     return target;
   }
 
   public static CompactVector encodeFull(VersionVector vector) {
-    return CompactVector.newBuilder().setExplicit(encodeOffsets(vector.getOffsets())).build();
+    return CompactVector.newBuilder().setExplicit(encodeHeads(vector.listHeads())).build();
   }
 
   public static CompactVector encodeCompact(VersionVector vector) {
+    return encodeCompact(vector, vector.selectNewestStreams());
+  }
+
+  /** Encodes only the streams of {@code depotId}. */
+  public static CompactVector encodeCompact(VersionVector vector, int depotId) {
     VersionVector newest = new VersionVector();
-    findNewestStreams(vector).values().forEach(id -> newest.setOffset(id, vector.getOffset(id)));
-    VersionVector closed = selectOlderStreams(vector, newest);
-    if (closed.getStreamIds().size() < MIN_COLLAPSED_STREAM_COUNT) {
-      return encodeFull(vector);
+    vector.selectNewestStreams().listHeads().stream()
+        .filter(head -> StreamIds.getDepotId(head.streamId()) == depotId)
+        .forEach(newest::setHead);
+    return encodeCompact(vector, newest);
+  }
+
+  private static CompactVector encodeCompact(VersionVector vector, VersionVector newest) {
+    VectorDigest closed = vector.digestOlderStreams(newest);
+    if (closed.streamCount() < MIN_COLLAPSED_STREAM_COUNT) {
+      VersionVector explicit = new VersionVector();
+      newest.listHeads().stream()
+          .map(head -> StreamIds.getDepotId(head.streamId()))
+          .distinct()
+          .forEach(depotId -> explicit.advanceTo(vector.selectDepotStreams(depotId)));
+      return encodeFull(explicit);
     }
-    return encodeFull(newest).toBuilder().setCheckpoint(computeCheckpoint(closed)).build();
+    return encodeFull(newest).toBuilder()
+        .setCheckpoint(ByteString.copyFrom(closed.toBytes()))
+        .build();
+  }
+
+  /**
+   * Returns whether {@code own} has exactly the closed streams of {@code compact}, if it has any.
+   */
+  public static boolean matchesCheckpoint(CompactVector compact, VersionVector own) {
+    ByteString checkpoint = compact.getCheckpoint();
+    VersionVector explicit = decodeVector(compact.getExplicit());
+    return checkpoint.isEmpty()
+        || Arrays.equals(
+            checkpoint.toByteArray(),
+            checkpoint.size() == Hash.BYTE_COUNT
+                ? hashVersion3Entries(own.selectOlderStreams(explicit))
+                : own.digestOlderStreams(explicit).toBytes());
+  }
+
+  /** Returns the checkpoint that protocol version 3 sends for {@code closed}. */
+  private static byte[] hashVersion3Entries(VersionVector closed) {
+    ByteBuffer content = ByteBuffer.allocate(closed.size() * 2 * Long.BYTES);
+    closed.forEach((streamId, offset) -> content.putLong(streamId).putLong(offset));
+    return Hash.compute(content.array()).toBytes();
   }
 
   /** Expands a checkpoint with the receiver's own vector; empty if their closed streams differ. */
   public static Optional<VersionVector> expandCompact(CompactVector compact, VersionVector own) {
-    VersionVector vector = decodeVector(compact.getExplicit());
-    if (!compact.getCheckpoint().isEmpty()) {
-      VersionVector closed = selectOlderStreams(own, vector);
-      if (!computeCheckpoint(closed).equals(compact.getCheckpoint())) {
-        return Optional.empty();
-      }
-      vector.advanceTo(closed);
+    VersionVector explicit = decodeVector(compact.getExplicit());
+    if (compact.getCheckpoint().isEmpty()) {
+      return Optional.of(explicit);
     }
-    return Optional.of(vector);
+    return matchesCheckpoint(compact, own)
+        ? Optional.of(applyDifference(own.selectOlderStreams(explicit), compact.getExplicit()))
+        : Optional.empty();
   }
 
   /** Like {@link #expandCompact}, but returns the explicit entries if the checkpoint is unknown. */
@@ -128,27 +190,12 @@ public final class VectorCodec {
     return offset;
   }
 
-  private static Map<Integer, Long> findNewestStreams(VersionVector vector) {
-    Map<Integer, Long> streamIdsByDepot = new TreeMap<>();
-    vector.getStreamIds().forEach(id -> streamIdsByDepot.put(StreamIds.getDepotId(id), id));
-    return streamIdsByDepot;
-  }
-
-  /** Returns the entries of {@code vector} that precede their depot's stream in {@code newest}. */
-  private static VersionVector selectOlderStreams(VersionVector vector, VersionVector newest) {
-    Map<Integer, Long> bounds = findNewestStreams(newest);
-    VersionVector older = new VersionVector();
-    for (long streamId : vector.getStreamIds()) {
-      if (streamId < bounds.getOrDefault(StreamIds.getDepotId(streamId), 0L)) {
-        older.setOffset(streamId, vector.getOffset(streamId));
-      }
+  public static int checkPartitionId(int partitionId) {
+    if (partitionId < 0 || partitionId > PartitionGroup.MAX_PARTITION_ID) {
+      throw new ProtocolException(
+          Text.format(
+              "partitionId=%d is outside 0..%d", partitionId, PartitionGroup.MAX_PARTITION_ID));
     }
-    return older;
-  }
-
-  private static ByteString computeCheckpoint(VersionVector closed) {
-    ByteBuffer content = ByteBuffer.allocate(closed.getStreamIds().size() * 2 * Long.BYTES);
-    closed.getOffsets().forEach((streamId, offset) -> content.putLong(streamId).putLong(offset));
-    return ByteString.copyFrom(Hash.compute(content.array()).toBytes());
+    return partitionId;
   }
 }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.time.Clock;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
@@ -54,8 +54,8 @@ class JoinClockTest {
       assertThatThrownBy(
               () ->
                   Futures.awaitResult(
-                      SiteJoiner.joinFleet(
-                          environment, directory, credentials, JoinOptions.DEFAULT)))
+                      SiteBootstrapper.bootstrapSite(
+                          environment, directory, credentials, BootstrapOptions.DEFAULT)))
           .isInstanceOf(ClockSkewException.class)
           .hasMessageContaining(offsetHours > 0 ? "ahead of" : "behind");
       assertThat(directory).doesNotExist();

@@ -2,14 +2,14 @@ package io.syncline.sync.client;
 
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.plan.MigrationPlanner;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -76,8 +76,8 @@ public final class LoopbackFleet implements AutoCloseable {
             .get(0);
     return registerResource(
         Futures.awaitResult(
-            SiteJoiner.joinFleet(
-                environment, directory.resolve(name), credentials, JoinOptions.DEFAULT)));
+            SiteBootstrapper.bootstrapSite(
+                environment, directory.resolve(name), credentials, BootstrapOptions.DEFAULT)));
   }
 
   public DepotNode startDepot(Site site) {

@@ -4,8 +4,8 @@ import static io.syncline.sync.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.depot.FleetStatus;
 import io.syncline.sync.depot.SiteStatus;
@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -122,6 +123,7 @@ class LoopbackSyncTest {
   }
 
   @Test
+  @Tag("full")
   void runsRoundsWhileAnotherNodeWatchesOrServesTheSameSite() {
     Site device = fleet.joinSite("device", Role.DEVICE);
     Database deviceDatabase = fleet.openDatabase(device);

@@ -3,7 +3,7 @@ package io.syncline.sync.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.ControlFleet;
 import io.syncline.sync.site.ControlFleetTestBase;
@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +34,7 @@ class ControlFileTest extends ControlFleetTestBase {
         "UPDATE records SET set_digest = set_digest + 1",
         "UPDATE local_state SET value = x'ff'"
       })
+  @Tag("full")
   void regainsRecordsAfterDamage(String damageSql) {
     ControlNode laptop = fleet.addDevice("laptop", headquarters.startServing());
     ControlNode depot = fleet.addVoter("depot");

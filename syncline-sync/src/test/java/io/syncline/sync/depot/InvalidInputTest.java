@@ -11,7 +11,7 @@ import io.syncline.storage.log.Range;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.client.LoopbackFleet;
-import io.syncline.sync.control.ControlService;
+import io.syncline.sync.connection.ControlService;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.protocol.wire.Hello;

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.AclEntryFlag;
 import java.nio.file.attribute.AclFileAttributeView;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +36,27 @@ class DurableFilesTest {
       assertThat(view.getAcl())
           .extracting(entry -> entry.principal().getName())
           .containsExactly(view.getOwner().getName(), System.getProperty("user.name"));
+    }
+  }
+
+  @Test
+  void retriesFailedRenameOnWindows() throws Exception {
+    try (FileSystem fileSystem = Jimfs.newFileSystem(Configuration.windows())) {
+      Path source = Files.writeString(fileSystem.getPath("C:\\source"), "new");
+      Path target = Files.createDirectory(fileSystem.getPath("C:\\target"));
+      FutureTask<Path> rename =
+          new FutureTask<>(
+              () -> {
+                DurableFiles.publishFile(source, target);
+                return target;
+              });
+      Thread thread = new Thread(rename);
+      thread.start();
+      while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+        Thread.sleep(1);
+      }
+      Files.delete(target);
+      assertThat(rename.get()).hasContent("new");
     }
   }
 

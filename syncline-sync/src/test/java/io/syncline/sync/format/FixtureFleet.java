@@ -1,8 +1,8 @@
 package io.syncline.sync.format;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.depot.DepotNode;

@@ -3,14 +3,14 @@ package io.syncline.sync.format;
 import static io.syncline.sync.Polling.waitUntil;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.plan.MigrationPlanner;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
@@ -175,11 +175,11 @@ final class FixtureGenerator {
 
   private void joinSite(String name, Role role) {
     Futures.awaitResult(
-            SiteJoiner.joinFleet(
+            SiteBootstrapper.bootstrapSite(
                 fleet.createEnvironment(),
                 fleetDirectory.resolve(name),
                 enrollSite(name, role),
-                JoinOptions.DEFAULT))
+                BootstrapOptions.DEFAULT))
         .close();
   }
 

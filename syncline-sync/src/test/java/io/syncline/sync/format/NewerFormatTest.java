@@ -7,10 +7,10 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -61,13 +61,14 @@ class NewerFormatTest extends FixtureTestBase {
 
   @Test
   void refusesSnapshotFile() throws IOException {
-    JoinOptions options =
-        new JoinOptions(null, raiseVersionInFirstLine("fleet.snapshot"), TransferProgress.NONE);
+    BootstrapOptions options =
+        new BootstrapOptions(
+            null, raiseVersionInFirstLine("fleet.snapshot"), TransferProgress.NONE);
     CredentialsFile credentials = CredentialsFile.read(root.resolve("tablet.credentials"));
     assertRefused(
         () ->
             Futures.awaitResult(
-                SiteJoiner.joinFleet(
+                SiteBootstrapper.bootstrapSite(
                     fleet.createEnvironment(), root.resolve("tablet"), credentials, options)));
   }
 

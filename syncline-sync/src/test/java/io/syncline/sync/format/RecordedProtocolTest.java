@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.util.FeatureLevel;
+import io.syncline.sync.connection.PeerVersion;
 import io.syncline.sync.control.ControlProto.ControlFrame;
-import io.syncline.sync.control.PeerVersion;
 import io.syncline.sync.depot.FleetStatus;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.wire.Message;
@@ -18,9 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Sends a recorded round of the laptop to the running headquarters, and decodes its answers. */
+@Tag("full")
 class RecordedProtocolTest extends FixtureTestBase {
   private static final int NEWER_VERSION = 99;
   private static final ByteString CONTROL_FRAME_MARKER = ByteString.copyFrom(new byte[] {0});
@@ -36,8 +39,20 @@ class RecordedProtocolTest extends FixtureTestBase {
   }
 
   @Test
-  void acceptsRecordedRound() throws Exception {
+  void acceptsRecordedRoundUnlessItsReleaseIsTooOld() throws Exception {
     connectAsLaptop();
+    var summary = parseControlFrame(laptopFrames.get(0)).getSummary();
+    String release = PeerVersion.parseRelease(summary.getRelease());
+    if (!FeatureLevel.LOWEST.isSupportedBy(release)) {
+      sendFrame(laptopFrames.get(0));
+      assertThat(parseControlFrame(handler.awaitFrame()).hasSummary()).isTrue();
+      assertThat(parseControlFrame(handler.awaitFrame()).getRefusal())
+          .contains(
+              "laptop runs release " + release,
+              "upgrade Syncline on laptop",
+              "keeps its unsent edits");
+      return;
+    }
     for (byte[] frame : laptopFrames) {
       sendFrame(frame);
       Message message = parseMessage(frame);
@@ -48,16 +63,10 @@ class RecordedProtocolTest extends FixtureTestBase {
       }
     }
 
-    var summary = parseControlFrame(laptopFrames.get(0)).getSummary();
-    if (summary.getMaxProtocolVersion() < PeerVersion.CURRENT_PROTOCOL_VERSION) {
-      assertThat(awaitMessage(Message::hasRefusal).getRefusal().getDescription())
-          .contains("upgrade Syncline on laptop", "its own edits were delivered");
-      assertThat(FleetStatus.readSites(fleet.getSite("hq")))
-          .extracting(site -> site.lastSync().release())
-          .contains(summary.getRelease().isEmpty() ? "0.1.0" : summary.getRelease());
-    } else {
-      assertThat(awaitMessage(Message::hasReportReply).getReportReply().hasReplicated()).isTrue();
-    }
+    assertThat(awaitMessage(Message::hasReportReply).getReportReply().hasReplicated()).isTrue();
+    assertThat(FleetStatus.readSites(fleet.getSite("hq")))
+        .extracting(site -> site.lastSync().release())
+        .contains(release);
     waitUntil(
         "the depot applies the pushed edits",
         () -> readJobs("depot").containsAll(List.of("sealed='new'", "unsealed='new'")));
@@ -90,7 +99,9 @@ class RecordedProtocolTest extends FixtureTestBase {
     Message.Builder hello = findMessage(parseMessages(laptopFrames), Message::hasHello).toBuilder();
     hello.setHello(hello.getHello().toBuilder().setProtocolVersion(NEWER_VERSION));
     connectAsLaptop();
-    sendFrame(laptopFrames.get(0));
+    ControlFrame.Builder summary = parseControlFrame(laptopFrames.get(0)).toBuilder();
+    summary.setSummary(summary.getSummary().toBuilder().setMaxProtocolVersion(NEWER_VERSION));
+    sendFrame(CONTROL_FRAME_MARKER.concat(summary.build().toByteString()).toByteArray());
     sendFrame(hello.build().toByteArray());
 
     assertThat(awaitMessage(Message::hasRefusal).getRefusal().getDescription())

@@ -10,9 +10,9 @@ import io.syncline.core.row.Cell;
 import io.syncline.core.schema.Catalog;
 import io.syncline.storage.Replica;
 import io.syncline.storage.inspect.ReplicaStatus;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -21,9 +21,11 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Opens the stored files, checks their contents and continues to sync with them. */
+@Tag("full")
 class StoredFormatTest extends FixtureTestBase {
   private static final List<String> COMMON_JOBS =
       List.of("blob=X'00FF'", "integer=-7", "null=NULL", "real=1.5", "text='Grüße'");
@@ -70,11 +72,11 @@ class StoredFormatTest extends FixtureTestBase {
   @Test
   void joinsFromSnapshotFileAndPullsLaterEdits() {
     Futures.awaitResult(
-            SiteJoiner.joinFleet(
+            SiteBootstrapper.bootstrapSite(
                 fleet.createEnvironment(),
                 root.resolve("tablet"),
                 CredentialsFile.read(root.resolve("tablet.credentials")),
-                new JoinOptions(null, root.resolve("fleet.snapshot"), TransferProgress.NONE)))
+                new BootstrapOptions(null, root.resolve("fleet.snapshot"), TransferProgress.NONE)))
         .close();
     assertThat(readJobs("tablet")).isEqualTo(listJobsWith("held"));
 

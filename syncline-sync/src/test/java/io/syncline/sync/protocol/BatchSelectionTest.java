@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.time.Clock;
@@ -103,7 +104,9 @@ class BatchSelectionTest {
             1,
             BODY_BYTES,
             1,
-            1);
+            1,
+            SegmentLink.DETACHED,
+            null);
     return ByteSource.concatenate(header.encode(), ByteSource.of(body)).readAll();
   }
 }

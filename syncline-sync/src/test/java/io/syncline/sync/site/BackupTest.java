@@ -3,12 +3,12 @@ package io.syncline.sync.site;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.planner.publish.MigrationWorkflow;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.FileWarnings;
-import io.syncline.storage.schema.ReplicaSchema;
-import io.syncline.storage.schema.publish.MigrationWorkflow;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.security.Role;
 import java.io.IOException;

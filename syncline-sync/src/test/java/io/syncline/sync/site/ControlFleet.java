@@ -3,10 +3,10 @@ package io.syncline.sync.site;
 import static io.syncline.sync.Polling.waitUntil;
 
 import io.syncline.core.time.Clock;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
@@ -64,21 +64,23 @@ public final class ControlFleet implements AutoCloseable {
         .get(0);
   }
 
-  public ControlNode joinSite(CredentialsFile credentials, JoinOptions options) {
+  public ControlNode joinSite(CredentialsFile credentials, BootstrapOptions options) {
     Path directory = root.resolve(credentials.getIdentity().name());
-    awaitResult(SiteJoiner.joinFleet(createEnvironment(clock), directory, credentials, options))
+    awaitResult(
+            SiteBootstrapper.bootstrapSite(
+                createEnvironment(clock), directory, credentials, options))
         .close();
     return openNode(directory, clock);
   }
 
   public ControlNode addDevice(String name, ControlNode depot) {
-    return joinSite(enrollSite(name, Role.DEVICE, depot.getAddress()), JoinOptions.DEFAULT);
+    return joinSite(enrollSite(name, Role.DEVICE, depot.getAddress()), BootstrapOptions.DEFAULT);
   }
 
   /** Adds a depot through the serving headquarters, and waits until it is a voter. */
   public ControlNode addVoter(String name) {
     CredentialsFile credentials = enrollSite(name, Role.DEPOT, headquarters.getAddress());
-    ControlNode depot = joinSite(credentials, JoinOptions.DEFAULT).startServing();
+    ControlNode depot = joinSite(credentials, BootstrapOptions.DEFAULT).startServing();
     depot.exchangeWith(headquarters);
     waitUntil(
         "the depot is a voter", () -> depot.getView().getVoterIds().contains(depot.getSiteId()));

@@ -3,9 +3,9 @@ package io.syncline.sync.site;
 import static io.syncline.sync.Polling.waitUntil;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.plan.MigrationPlanner;
-import io.syncline.sync.control.ControlService;
+import io.syncline.sync.connection.ControlService;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Connection;
@@ -66,7 +66,10 @@ public final class ControlNode {
           service.announceAddress(address);
           service.enableVoting();
           service.serveSnapshots(
-              new SnapshotServer(environment, site.getSnapshotDirectory(), this::writeSnapshot));
+              new SnapshotServer(
+                  environment,
+                  site.getSnapshotDirectory(),
+                  (variant, file) -> writeSnapshot(file)));
         });
     waitUntil(
         "the address is announced",

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.SynclineException;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SnapshotFetcher;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SnapshotFetcher;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.TransportException.Reason;
 import io.syncline.sync.security.Role;
@@ -63,14 +63,14 @@ class JoinTest extends ControlFleetTestBase {
     CredentialsFile credentials =
         fleet.enrollSite("laptop", Role.DEVICE, headquarters.getAddress(), depot.getAddress());
     assertThat(depot.site.getControlStore().findSite("laptop")).isEmpty();
-    ControlNode laptop = fleet.joinSite(credentials, JoinOptions.DEFAULT);
+    ControlNode laptop = fleet.joinSite(credentials, BootstrapOptions.DEFAULT);
     assertThat(laptop.queryLong("SELECT count(*) FROM job")).isEqualTo(2);
     assertThat(depot.site.getControlStore().findSite("laptop")).isPresent();
   }
 
   @Test
   void ignoresJournalOfInterruptedInstallation() throws IOException {
-    for (JoinOptions options : List.of(JoinOptions.DEFAULT, exportSnapshot())) {
+    for (BootstrapOptions options : List.of(BootstrapOptions.DEFAULT, exportSnapshot())) {
       Path snapshots = Files.createDirectories(root.resolve("laptop/snapshots"));
       Files.createFile(root.resolve("laptop/setup.incomplete"));
       try (Database stale = Database.create(root.resolve("stale.db"), fleet.clock)) {
@@ -92,7 +92,7 @@ class JoinTest extends ControlFleetTestBase {
     headquarters.publishMigration("ALTER TABLE job ADD COLUMN note TEXT");
     CredentialsFile credentials = enrollLaptop();
     ControlNode laptop =
-        fleet.joinSite(credentials, new JoinOptions(1, null, TransferProgress.NONE));
+        fleet.joinSite(credentials, new BootstrapOptions(1, null, TransferProgress.NONE));
     try (Replica replica = laptop.site.openReplica()) {
       assertThat(replica.getSchema().getVersion()).isEqualTo(1);
       assertThat(replica.getSchema().getLatestVersion()).isEqualTo(2);
@@ -105,7 +105,7 @@ class JoinTest extends ControlFleetTestBase {
     headquarters.executeSql("SELECT 1");
     CredentialsFile credentials = enrollLaptop();
     assertThatThrownBy(
-            () -> fleet.joinSite(credentials, new JoinOptions(1, null, TransferProgress.NONE)))
+            () -> fleet.joinSite(credentials, new BootstrapOptions(1, null, TransferProgress.NONE)))
         .isInstanceOf(SynclineException.class)
         .hasMessageContaining("version");
     assertThat(root.resolve("laptop")).doesNotExist();
@@ -115,7 +115,7 @@ class JoinTest extends ControlFleetTestBase {
   void reportsUnreachableDepotAndCreatesNothing() {
     CredentialsFile credentials = enrollLaptop();
     headquarters.stopServing();
-    assertThatThrownBy(() -> fleet.joinSite(credentials, JoinOptions.DEFAULT))
+    assertThatThrownBy(() -> fleet.joinSite(credentials, BootstrapOptions.DEFAULT))
         .isInstanceOfSatisfying(
             TransportException.class,
             failure -> assertThat(failure.getReason()).isEqualTo(Reason.UNREACHABLE))
@@ -127,7 +127,7 @@ class JoinTest extends ControlFleetTestBase {
   void refusesCredentialsOfAnotherFleetAndCreatesNothing() {
     try (ControlFleet other = new ControlFleet(root.resolve("other"))) {
       CredentialsFile foreign = other.enrollSite("laptop", Role.DEVICE, headquarters.getAddress());
-      assertThatThrownBy(() -> fleet.joinSite(foreign, JoinOptions.DEFAULT))
+      assertThatThrownBy(() -> fleet.joinSite(foreign, BootstrapOptions.DEFAULT))
           .hasMessageContaining("not issued by this fleet's authority");
     }
     assertThat(root.resolve("laptop")).doesNotExist();
@@ -136,7 +136,7 @@ class JoinTest extends ControlFleetTestBase {
 
   @Test
   void joinsFromSnapshotFileWithoutDepot() {
-    JoinOptions options = exportSnapshot();
+    BootstrapOptions options = exportSnapshot();
     CredentialsFile credentials = enrollLaptop();
     headquarters.stopServing();
     ControlNode laptop = fleet.joinSite(credentials, options);
@@ -160,7 +160,7 @@ class JoinTest extends ControlFleetTestBase {
 
   @Test
   void refusesSnapshotFileOfAnotherFleet() {
-    JoinOptions options = exportSnapshot();
+    BootstrapOptions options = exportSnapshot();
     try (ControlFleet other = new ControlFleet(root.resolve("other"))) {
       CredentialsFile foreign = other.enrollSite("laptop", Role.DEVICE);
       assertThatThrownBy(() -> fleet.joinSite(foreign, options))
@@ -220,8 +220,8 @@ class JoinTest extends ControlFleetTestBase {
     return fleet.enrollSite("laptop", Role.DEVICE, headquarters.getAddress());
   }
 
-  private JoinOptions exportSnapshot() {
+  private BootstrapOptions exportSnapshot() {
     SnapshotFile.exportSnapshot(fleet.addVoter("depot").site, root.resolve("image.snapshot"));
-    return new JoinOptions(null, root.resolve("image.snapshot"), TransferProgress.NONE);
+    return new BootstrapOptions(null, root.resolve("image.snapshot"), TransferProgress.NONE);
   }
 }

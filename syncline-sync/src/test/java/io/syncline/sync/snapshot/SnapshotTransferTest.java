@@ -8,7 +8,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
 import io.syncline.core.codec.MalformedDataException;
-import io.syncline.storage.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sync.runtime.Connection;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.runtime.Worker;
@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTransferTest extends ControlFleetTestBase {
@@ -48,6 +49,7 @@ class SnapshotTransferTest extends ControlFleetTestBase {
   }
 
   @Test
+  @Tag("full")
   void resumesInterruptedTransferWithoutRebuilding() {
     Connection interrupted = laptop.connectTo(headquarters);
     TransferProgress interruption =
@@ -181,7 +183,7 @@ class SnapshotTransferTest extends ControlFleetTestBase {
         new SnapshotServer(
             headquarters.environment,
             root.resolve("served"),
-            file -> worker.submitAction(() -> writer.accept(file)));
+            (variant, file) -> worker.submitAction(() -> writer.accept(file)));
     headquarters.runOnLoop(() -> headquarters.getService().serveSnapshots(server));
   }
 

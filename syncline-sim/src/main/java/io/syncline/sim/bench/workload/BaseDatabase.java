@@ -2,8 +2,8 @@ package io.syncline.sim.bench.workload;
 
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,9 +2,9 @@ package io.syncline.sim.bench.workload;
 
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import io.syncline.sim.bench.workload.Edit.Kind;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;

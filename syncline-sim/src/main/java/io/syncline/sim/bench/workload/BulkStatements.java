@@ -2,8 +2,8 @@ package io.syncline.sim.bench.workload;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.syncline.sim.bench.workload;
 
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;

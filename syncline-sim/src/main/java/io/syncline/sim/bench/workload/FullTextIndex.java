@@ -1,7 +1,7 @@
 package io.syncline.sim.bench.workload;
 
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.nio.file.Path;
 
 /**

@@ -1,7 +1,7 @@
 package io.syncline.sim.bench.workload;
 
 import io.syncline.core.value.Value;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Statement;
 import java.util.List;
 import java.util.UUID;
 

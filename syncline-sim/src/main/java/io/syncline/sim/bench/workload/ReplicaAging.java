@@ -5,7 +5,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.migration.ReplicaSchema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.syncline.sim.bench.workload;
 
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
-import io.syncline.storage.sqlite.Statement;
+import io.syncline.pages.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -37,6 +37,11 @@ public final class SqlClient implements AutoCloseable {
     return client;
   }
 
+  /** Opens a plain connection with the default busy timeout of sqlite-jdbc. */
+  public static SqlClient openWithDefaults(Path file) throws SQLException {
+    return open(file, "busy_timeout=" + new SQLiteConfig().getBusyTimeout());
+  }
+
   public static SqlClient openThroughDriver(Path siteDirectory) throws SQLException {
     return new SqlClient(DriverManager.getConnection("jdbc:syncline:" + siteDirectory));
   }

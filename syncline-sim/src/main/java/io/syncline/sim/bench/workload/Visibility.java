@@ -2,7 +2,7 @@ package io.syncline.sim.bench.workload;
 
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Collection;

@@ -17,6 +17,12 @@ final class AuthorizationChecker implements PromiseChecker {
   @Override
   public void checkHistory(History history) {
     for (Observation observation : history.observations()) {
+      if (!observation.editIds().stream().allMatch(observation::isSubscribed)) {
+        throw new ViolationException(
+            Text.format(
+                "%s shows edits %s with the subscription %s",
+                observation, observation.formatEditIds(), observation.subscription()));
+      }
       checkInvisible(observation, history.unauthorizedEditIds(), "of an unauthorized author");
       checkInvisible(
           observation,

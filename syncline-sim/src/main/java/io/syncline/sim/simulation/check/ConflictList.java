@@ -1,7 +1,7 @@
 package io.syncline.sim.simulation.check;
 
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.workload.Observation;
-import io.syncline.storage.sqlite.Database;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,7 +13,7 @@ public record ConflictList(Observation observation, Map<String, String> kindsByV
   static ConflictList readConflicts(Observation observation, Database database) {
     Map<String, String> kindsByValue = new HashMap<>();
     database.forEachRow(
-        "SELECT lost_value, kind FROM syncline_conflicts WHERE table_name = 'item'",
+        "SELECT lost_value, kind FROM syncline_conflicts WHERE table_name IN ('item', 'shared_item')",
         row -> kindsByValue.put(row.getString(0), row.getString(1)));
     return new ConflictList(observation, kindsByValue);
   }

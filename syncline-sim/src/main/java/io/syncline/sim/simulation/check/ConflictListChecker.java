@@ -74,7 +74,8 @@ final class ConflictListChecker implements PromiseChecker {
     rowEdits.forEach(model::addEdit);
     for (ConflictList list : history.conflictLists()) {
       for (RowEdit<Integer> edit : rowEdits) {
-        if (list.observation().ownEditIds().get(edit.id())) {
+        if (list.observation().ownEditIds().get(edit.id())
+            && list.observation().isSubscribed(edit.id())) {
           checkEdit(history, model, list, edit);
         }
       }
@@ -102,7 +103,10 @@ final class ConflictListChecker implements PromiseChecker {
         boolean mayBePurged =
             observation.epochMillis() - Timestamp.toEpochMillis(time.clock())
                 > Conflicts.RETENTION_MILLIS;
-        boolean mayBeMissing = mayBePurged || history.upgradedEditIds().get(edit.id());
+        boolean mayBeMissing =
+            mayBePurged
+                || history.upgradedEditIds().get(edit.id())
+                || hasLeftPartition(history, edit.id());
         if (!expectation.allowsKind(kind, !isShown) && !(kind == null && mayBeMissing)) {
           throw new ViolationException(
               Text.format(
@@ -111,6 +115,14 @@ final class ConflictListChecker implements PromiseChecker {
         }
       }
     }
+  }
+
+  /** A site learns of no loss in a partition while it does not hold it. */
+  private static boolean hasLeftPartition(History history, int editId) {
+    return history.observations().stream()
+        .anyMatch(
+            observation ->
+                observation.ownEditIds().get(editId) && !observation.isSubscribed(editId));
   }
 
   private static @Nullable String findKind(ConflictList list, int firstId, int editId) {

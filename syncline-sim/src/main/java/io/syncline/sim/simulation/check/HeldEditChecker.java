@@ -78,7 +78,8 @@ final class HeldEditChecker implements PromiseChecker {
     Observation depot = round.depotAtStart();
     Observation device = round.deviceAtEnd();
     for (Transaction transaction : history.transactions()) {
-      int editId = transaction.edits().get(0).id();
+      int editId =
+          transaction.getEditIds().stream().filter(device::isSubscribed).findFirst().orElse(0);
       if (depot.editIds().get(editId)
           && sealedMillisByEditId.getOrDefault(editId, Long.MAX_VALUE) <= depot.epochMillis()
           && transaction.before().schemaVersion() <= device.schemaVersion()

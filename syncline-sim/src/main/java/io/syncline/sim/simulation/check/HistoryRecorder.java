@@ -4,10 +4,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.syncline.core.SynclineException;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.sim.model.EditTime;
 import io.syncline.sim.model.RowId;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
@@ -16,10 +19,10 @@ import io.syncline.sim.simulation.workload.ItemEdit;
 import io.syncline.sim.simulation.workload.Observation;
 import io.syncline.sim.simulation.workload.Transaction;
 import io.syncline.sim.simulation.workload.TransactionGenerator;
+import io.syncline.sim.simulation.workload.WorkloadPartitions;
 import io.syncline.storage.Replica;
-import io.syncline.storage.row.Horizon;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.storage.row.GarbageCollectionHorizon;
+import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.wire.ClockSkewException;
@@ -27,6 +30,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +48,7 @@ public final class HistoryRecorder {
   private final History history = History.createEmpty();
   private final TransactionGenerator generator;
   private final Map<String, SiteRecord> records = new HashMap<>();
+  private final Set<String> impersonatorNames = new HashSet<>();
   private final BitSet replicatedEditIds = new BitSet();
 
   public HistoryRecorder(SimulatedFleet fleet) {
@@ -88,7 +93,8 @@ public final class HistoryRecorder {
   /** Counts the merged edits that are older than one whose row clock the replica has collected. */
   private void countLateEdits(Replica replica, Observation before, Observation after) {
     BitSet newEditIds = before.findMissingEdits(after.editIds());
-    if (newEditIds.isEmpty() || Horizon.readHorizon(replica.getDatabase()).clock() == 0) {
+    if (newEditIds.isEmpty()
+        || GarbageCollectionHorizon.readHorizon(replica.getDatabase()).clock() == 0) {
       return;
     }
     before.editIds().stream()
@@ -214,6 +220,11 @@ public final class HistoryRecorder {
     history.versionGaps().add(new VersionGap(cause, oldVersion, newVersion));
   }
 
+  /** A depot serves {@code site} only the partitions of the device whose identity it presents. */
+  public void recordImpersonation(SimulatedSite site) {
+    impersonatorNames.add(site.getName());
+  }
+
   public void recordClockStep(SimulatedSite site) {
     history.clockFaultHosts().add(site.getName());
     history.clockErrors().addError(site.getName(), site.getHost().getWallOffsetMillis());
@@ -304,7 +315,10 @@ public final class HistoryRecorder {
                   device.site().getReplica().getSchema().getPin().orElse(Integer.MAX_VALUE),
                   device.site().getHost().getWallOffsetMillis()
                       - depot.site().getHost().getWallOffsetMillis(),
-                  result.pullProblem() != null || getRecord(depot.site()).isLogIncomplete,
+                  result.pullProblem() != null
+                      || getRecord(depot.site()).isLogIncomplete
+                      || (impersonatorNames.contains(device.site().getName())
+                          && new PartitionStore(device.site().getDatabase()).isPartitioned()),
                   result.isSnapshotLoaded()));
     }
   }
@@ -335,10 +349,20 @@ public final class HistoryRecorder {
 
   /** Returns null while the edit is unsealed, and once its clock is collected. */
   private static @Nullable EditTime readEditTime(Replica replica, int editId) {
-    Table table = replica.getSchema().getCatalog().findLiveTable("marker").orElseThrow();
+    Catalog catalog = replica.getSchema().getCatalog();
+    Table table =
+        catalog
+            .findLiveTable(
+                catalog.isPartitioned() && WorkloadPartitions.isShared(editId)
+                    ? "shared_marker"
+                    : "marker")
+            .orElseThrow();
+    List<Value> key =
+        List.of(Value.ofInteger(editId), Value.ofInteger(WorkloadPartitions.getIndex(editId)));
     Timestamp time =
         replica
-            .readRowState(table.getId(), RowKey.of(table, List.of(Value.ofInteger(editId))))
+            .readRowState(
+                table.getId(), RowKey.of(table, key.subList(0, table.getKeyColumns().size())))
             .insertTime();
     return time == null || time.equals(Timestamp.ZERO)
         ? null

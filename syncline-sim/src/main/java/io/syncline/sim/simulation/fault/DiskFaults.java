@@ -123,6 +123,7 @@ final class DiskFaults implements FaultGroup {
             other -> {
               context.recordStep(clone + " connects as " + other);
               context.impersonators.add(clone);
+              context.recorder.recordImpersonation(clone);
               context
                   .fleet
                   .getNetwork()

@@ -1,9 +1,9 @@
 package io.syncline.sim.simulation.fault;
 
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.simulation.check.DiskContents;
 import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
-import io.syncline.storage.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,8 +4,9 @@ import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.ItemColumn;
 import io.syncline.sim.simulation.workload.MigrationGenerator;
 import io.syncline.sim.simulation.workload.VersionRows;
+import io.syncline.sim.simulation.workload.WorkloadPartitions;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.ReplicaSchema;
+import io.syncline.storage.migration.ReplicaSchema;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -95,9 +96,11 @@ final class SchemaFaults implements FaultGroup {
   }
 
   private String generateMigration(Replica replica) {
+    boolean isPartitioned = replica.getSchema().getCatalog().isPartitioned();
+    String definitions = generator.generateMigration(ItemColumn.readColumns(replica.getDatabase()));
     String sql =
-        generator.generateMigration(ItemColumn.readColumns(replica.getDatabase()))
-            + VersionRows.formatStatements(replica.getSchema().getVersion() + 1);
+        (isPartitioned ? WorkloadPartitions.convertDefinitions(definitions) : definitions)
+            + VersionRows.formatStatements(replica.getSchema().getVersion() + 1, isPartitioned);
     context.recordStep("plan version " + (replica.getSchema().getVersion() + 1) + ": " + sql);
     return sql;
   }

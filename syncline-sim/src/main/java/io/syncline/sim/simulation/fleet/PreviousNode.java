@@ -34,11 +34,11 @@ public final class PreviousNode {
                     "sync.depot.DepotNode", "start", environment, site, settings, address, address)
             : CompletableFuture.completedFuture(
                 release.createInstance(
-                    "sync.device.DeviceNode",
+                    "sync.client.DeviceNode",
                     environment,
                     site,
                     settings,
-                    release.readConstant("sync.device.SyncListener", "NONE")));
+                    release.readConstant("sync.client.SyncListener", "NONE")));
     return node.thenApply(started -> new PreviousNode(site, started))
         .whenComplete(
             (started, failure) -> {

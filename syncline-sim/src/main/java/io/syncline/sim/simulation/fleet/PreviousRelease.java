@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The classes of an installed release 0.1.0, which run beside this release's in one simulation. The
+ * The classes of an installed release 0.3.0, which run beside this release's in one simulation. The
  * two share the libraries and the types of the network, and nothing else. Thread-safe.
  */
 public final class PreviousRelease extends URLClassLoader {
@@ -27,7 +27,7 @@ public final class PreviousRelease extends URLClassLoader {
   private static final List<String> MODULE_NAMES = List.of("core", "storage", "sync", "sim");
   private static final Pattern SHARED_CLASS_NAME =
       Pattern.compile(
-          "core\\.SynclineException|sync\\.security\\..*|sync\\.runtime\\.(?!Environment$).*");
+          "core\\.(SynclineException|time\\.Uptime)|sync\\.security\\..*|sync\\.runtime\\.(?!Environment$).*");
 
   /** Takes the directory that contains the release's {@code bin} and {@code lib}. */
   public PreviousRelease(Path homeDirectory) {
@@ -78,21 +78,25 @@ public final class PreviousRelease extends URLClassLoader {
   Object adaptEnvironment(ProcessEnvironment environment) {
     Class<?>[] interfaces = {
       loadType("sync.runtime.Environment"),
-      loadType("core.Clock"),
+      loadType("core.time.Clock"),
       loadType("storage.sqlite.CommitObserver")
     };
     return Proxy.newProxyInstance(
         this,
         interfaces,
-        (proxy, method, arguments) -> {
-          if (method.isDefault()) {
-            return InvocationHandler.invokeDefault(proxy, method, arguments);
-          }
-          return method.getName().equals("getClock")
-              ? proxy
-              : callMethod(
-                  environment, method.getName(), arguments == null ? new Object[0] : arguments);
-        });
+        (proxy, method, arguments) ->
+            switch (method.getName()) {
+              case "getClock" -> proxy;
+              case "configureReplica" -> InvocationHandler.invokeDefault(proxy, method, arguments);
+              case "createStorageExecutors" ->
+                  callMethod(
+                      readConstant("storage.merge.StorageExecutors", "DIRECT"),
+                      "withCheckpointExecutor",
+                      environment.createSerialExecutor("checkpoint"));
+              default ->
+                  callMethod(
+                      environment, method.getName(), arguments == null ? new Object[0] : arguments);
+            });
   }
 
   Object createInstance(String className, Object... arguments) {
@@ -139,7 +143,7 @@ public final class PreviousRelease extends URLClassLoader {
     } catch (ReflectiveOperationException e) {
       throw e.getCause() instanceof RuntimeException cause
           ? cause
-          : new IllegalStateException("cannot call release 0.1.0", e);
+          : new IllegalStateException("cannot call release 0.3.0", e);
     }
   }
 
@@ -148,7 +152,7 @@ public final class PreviousRelease extends URLClassLoader {
   }
 
   private static URL locateJar(Path homeDirectory, String moduleName) {
-    Path file = homeDirectory.resolve("lib/syncline-" + moduleName + "-0.1.0.jar");
+    Path file = homeDirectory.resolve("lib/syncline-" + moduleName + "-0.3.0.jar");
     try {
       return file.toRealPath().toUri().toURL();
     } catch (IOException e) {

@@ -2,9 +2,9 @@ package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.time.Clock;
 import io.syncline.core.time.Uptime;
+import io.syncline.pages.sqlite.CommitObserver;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.storage.merge.StorageExecutors;
-import io.syncline.storage.sqlite.CommitObserver;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Transport;
@@ -48,6 +48,11 @@ record ProcessEnvironment(SimulatedEnvironment delegate, CommitObserver observer
   @Override
   public long getMonotonicNanos() {
     return delegate.getClock().getMonotonicNanos();
+  }
+
+  @Override
+  public boolean isSynchronized() {
+    return delegate.getClock().isSynchronized();
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
-import io.syncline.storage.sqlite.StorageException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.sync.integrity.Resolution;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

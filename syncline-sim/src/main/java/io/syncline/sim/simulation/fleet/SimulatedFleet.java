@@ -1,15 +1,20 @@
 package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.core.partition.Subscription;
+import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.planner.plan.MigrationPlan;
+import io.syncline.planner.plan.MigrationPlanner;
+import io.syncline.planner.publish.Adoption;
+import io.syncline.planner.publish.MigrationWorkflow;
 import io.syncline.sim.simulation.runtime.Scheduler;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.sim.simulation.runtime.SimulatedNetwork;
 import io.syncline.storage.Replica;
-import io.syncline.storage.schema.plan.MigrationPlan;
-import io.syncline.storage.schema.plan.MigrationPlanner;
-import io.syncline.storage.schema.publish.MigrationWorkflow;
+import io.syncline.sync.connection.AuthorityOperations;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
@@ -18,6 +23,9 @@ import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.ScratchDirectory;
 import io.syncline.sync.site.Site;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -114,6 +122,47 @@ public final class SimulatedFleet implements AutoCloseable {
     startSite(headquarters);
     awaitResult(publishMigration(headquarters, replica -> schemaSql));
     return headquarters;
+  }
+
+  /**
+   * Adopts a database with {@code schemaSql}, partitioned by its column "region", and starts
+   * headquarters.
+   */
+  public SimulatedSite createPartitionedHeadquarters(String schemaSql, List<String> regions) {
+    Path directory = rootDirectory.resolve(HEADQUARTERS_NAME);
+    Clock clock = new SimulatedHost(HEADQUARTERS_NAME, scheduler);
+    try {
+      Files.createDirectories(rootDirectory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Path sourceFile = rootDirectory.resolve("adopted.db");
+    try (Database source = Database.create(sourceFile, clock)) {
+      source.executeScript(schemaSql);
+    }
+    Headquarters.adoptOrCreateFleet(
+            directory,
+            HEADQUARTERS_NAME,
+            new Adoption.Request(sourceFile, 1, List.of(), "region"),
+            clock,
+            scheduler.createRandom())
+        .close();
+    SimulatedSite headquarters = addHost(HEADQUARTERS_NAME, readCredentials(directory));
+    startSite(headquarters);
+    awaitResult(
+        headquarters.callSite(
+            (environment, site) ->
+                new AuthorityOperations(environment, site.getControlStore())
+                    .addPartitions(regions)));
+    return headquarters;
+  }
+
+  public CompletableFuture<Integer> subscribeDevice(String name, Subscription subscription) {
+    return getHeadquarters()
+        .callSite(
+            (environment, site) ->
+                new AuthorityOperations(environment, site.getControlStore())
+                    .subscribeDevice(name, subscription));
   }
 
   /** Enrolls, joins and starts a site. */

@@ -1,10 +1,10 @@
 package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.storage.Replica;
-import io.syncline.storage.sqlite.Database;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotNode;
@@ -45,6 +45,7 @@ public final class SimulatedSite {
 
   private @Nullable SiteProcess process;
   private @Nullable Replica replica;
+  private int replicaOpenCount;
   private @Nullable PreviousRelease previousRelease;
   private @Nullable Database previousDatabase;
   private boolean isStopping;
@@ -168,6 +169,8 @@ public final class SimulatedSite {
   public Replica getReplica() {
     if (replica == null) {
       replica = Replica.open(getDirectory().resolve(DATABASE_FILE_NAME), getApplicationClock());
+      new SeededRandomBlob(Objects.hash(getName(), ++replicaOpenCount))
+          .registerFunction(replica.getDatabase());
     }
     return replica;
   }

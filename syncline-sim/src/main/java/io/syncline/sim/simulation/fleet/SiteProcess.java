@@ -1,12 +1,12 @@
 package io.syncline.sim.simulation.fleet;
 
 import io.syncline.core.SynclineException;
+import io.syncline.sync.bootstrap.BootstrapOptions;
+import io.syncline.sync.bootstrap.SiteBootstrapper;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.join.JoinOptions;
-import io.syncline.sync.join.SiteJoiner;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
@@ -155,7 +155,8 @@ final class SiteProcess {
   private CompletableFuture<Site> openSite(Path directory, CredentialsFile credentials) {
     return Files.exists(directory.resolve(SimulatedSite.IDENTITY_FILE_NAME))
         ? CompletableFuture.completedFuture(Site.open(directory, environment))
-        : SiteJoiner.joinFleet(environment, directory, credentials, JoinOptions.DEFAULT);
+        : SiteBootstrapper.bootstrapSite(
+            environment, directory, credentials, BootstrapOptions.DEFAULT);
   }
 
   private CompletableFuture<Node> startNode(

@@ -19,6 +19,7 @@ public final class SimulatedHost implements Clock {
   private long bootNanos;
   private long pauseStartMicros;
   private boolean isPaused;
+  private boolean isSynchronized;
 
   public SimulatedHost(String name, Scheduler scheduler) {
     this.name = name;
@@ -45,6 +46,16 @@ public final class SimulatedHost implements Clock {
   @Override
   public Uptime getUptime() {
     return new Uptime(bootId, (getMonotonicNanos() - bootNanos) / 1_000_000);
+  }
+
+  @Override
+  public boolean isSynchronized() {
+    return isSynchronized;
+  }
+
+  /** Sets what the operating system reports, whether or not the wall time is right. */
+  public void setSynchronized(boolean isReported) {
+    isSynchronized = isReported;
   }
 
   /** Restarts the uptime. Call it while no process runs. */

@@ -1,14 +1,15 @@
 package io.syncline.sim.simulation.scale;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.storage.Replica;
-import io.syncline.sync.control.ControlService;
+import io.syncline.sync.connection.ControlService;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.control.EnrollmentRequest;
+import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.security.Role;
@@ -17,6 +18,7 @@ import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -27,21 +29,21 @@ import java.util.stream.IntStream;
  * records are verified once, and each site gets a link to that {@code control.db} and a snapshot of
  * headquarters: the state in which a join leaves it.
  */
-final class FleetProvisioner {
+public final class FleetProvisioner {
   private static final String CONTROL_FILE_NAME = "control.db";
 
   private final SimulatedFleet fleet;
   private final Path controlFile;
   private final Path snapshotFile;
 
-  FleetProvisioner(SimulatedFleet fleet) {
+  public FleetProvisioner(SimulatedFleet fleet) {
     this.fleet = fleet;
     controlFile = fleet.getRootDirectory().resolve("template").resolve(CONTROL_FILE_NAME);
     snapshotFile = fleet.getRootDirectory().resolve("snapshot.db");
   }
 
   /** Enrolls {@code count} sites of {@code role} at headquarters. */
-  List<CredentialsFile> enrollSites(Role role, int count) {
+  public List<CredentialsFile> enrollSites(Role role, int count) {
     List<EnrollmentRequest> requests =
         IntStream.rangeClosed(1, count)
             .mapToObj(number -> new EnrollmentRequest(role.toString() + number, role))
@@ -58,22 +60,40 @@ final class FleetProvisioner {
 
   /** Adds the depots, which are down, and gives every site the addresses of all of them. */
   void addDepots(List<CredentialsFile> credentials) {
+    List<SimulatedSite> depots = announceDepots(credentials);
+    refreshSnapshot();
+    depots.forEach(this::installFiles);
+  }
+
+  /** Like {@link #addDepots}, but each depot has only a {@code control.db}, which is its own. */
+  public List<SimulatedSite> addDepotsWithoutReplica(int count) throws IOException {
+    List<SimulatedSite> depots = announceDepots(enrollSites(Role.DEPOT, count));
+    for (SimulatedSite depot : depots) {
+      Files.copy(
+          controlFile,
+          depot.getDirectory().resolve(CONTROL_FILE_NAME),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    return depots;
+  }
+
+  /** Adds the hosts, which are down, and gives headquarters their addresses. */
+  public List<SimulatedSite> announceDepots(List<CredentialsFile> credentials) {
     ControlStore headquartersStore =
         fleet.getHeadquarters().findSite().orElseThrow().getControlStore();
     List<SimulatedSite> depots = credentials.stream().map(this::addHost).toList();
     List<byte[]> addressRecords = depots.stream().map(this::signAddress).toList();
     fleet.getHeadquarters().getHost().pause(); // Otherwise it dials the depots before they exist.
     addressRecords.forEach(headquartersStore::importRecords);
-    CredentialsFile identity = fleet.getHeadquarters().getCredentials();
+
     createDirectory(DurableFiles.getParentDirectory(controlFile));
-    try (ControlStore template = ControlStore.open(controlFile, identity, Clock.SYSTEM)) {
-      template.importRecords(headquartersStore.exportRecords());
-    }
-    refreshSnapshot();
-    for (SimulatedSite depot : depots) {
-      installFiles(depot);
+    try (Database control =
+        Database.open(
+            fleet.getHeadquarters().getDirectory().resolve(CONTROL_FILE_NAME), Clock.SYSTEM)) {
+      control.execute("VACUUM INTO ?", controlFile.toString());
     }
     fleet.getHeadquarters().getHost().resume();
+    return depots;
   }
 
   /** Makes later devices start from what headquarters has now. */

@@ -1,8 +1,8 @@
 package io.syncline.sim.simulation.workload;
 
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.model.DerivedColumn;
 import io.syncline.sim.model.SqlValue;
-import io.syncline.storage.sqlite.Database;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

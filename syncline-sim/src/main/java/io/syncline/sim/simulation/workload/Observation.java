@@ -1,8 +1,10 @@
 package io.syncline.sim.simulation.workload;
 
+import io.syncline.core.partition.Subscription;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.model.RowId;
 import io.syncline.sim.model.SqlValue;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * What an application read from one replica with ordinary queries.
@@ -23,6 +26,7 @@ public record Observation(
     String hostName,
     long epochMillis,
     int schemaVersion,
+    Subscription subscription,
     BitSet ownEditIds,
     List<ItemColumn> columns,
     BitSet editIds,
@@ -31,11 +35,15 @@ public record Observation(
   public static Observation readReplica(
       String hostName, long epochMillis, int schemaVersion, BitSet ownEditIds, Database database) {
     BitSet editIds = new BitSet();
-    database.forEachRow("SELECT id FROM marker", row -> editIds.set(row.getInt(0)));
+    PartitionStore partitions = new PartitionStore(database);
+    database.forEachRow(formatQuery(partitions, "id", "marker"), row -> editIds.set(row.getInt(0)));
     List<ItemColumn> columns = ItemColumn.readColumns(database);
     Map<RowId, Map<Integer, SqlValue>> rows = new LinkedHashMap<>();
     database.forEachRow(
-        "SELECT * FROM item ORDER BY id",
+        formatQuery(
+            partitions,
+            columns.stream().map(ItemColumn::name).collect(Collectors.joining(", ", "id, ", "")),
+            "item"),
         row -> {
           Map<Integer, SqlValue> values = new TreeMap<>();
           for (int index = 0; index < columns.size(); index++) {
@@ -46,18 +54,39 @@ public record Observation(
           rows.put(ItemEdit.createRowId(row.getLong(0)), values);
         });
     return new Observation(
-        hostName, epochMillis, schemaVersion, ownEditIds, columns, editIds, rows);
+        hostName,
+        epochMillis,
+        schemaVersion,
+        partitions.getSubscription(),
+        ownEditIds,
+        columns,
+        editIds,
+        rows);
   }
 
-  /** Returns those of {@code expectedEditIds} that are not visible. */
+  private static String formatQuery(PartitionStore partitions, String columns, String tableName) {
+    String select = "SELECT " + columns + " FROM ";
+    return select
+        + tableName
+        + (partitions.isPartitioned() ? " UNION ALL " + select + "shared_" + tableName : "")
+        + " ORDER BY 1";
+  }
+
+  public boolean isSubscribed(int editId) {
+    return WorkloadPartitions.containsId(subscription, editId);
+  }
+
+  /** Returns those of {@code expectedEditIds} that are subscribed and not visible. */
   public BitSet findMissingEdits(BitSet expectedEditIds) {
     BitSet missingEditIds = (BitSet) expectedEditIds.clone();
     missingEditIds.andNot(editIds);
+    expectedEditIds.stream().filter(editId -> !isSubscribed(editId)).forEach(missingEditIds::clear);
     return missingEditIds;
   }
 
   public boolean hasSameContents(Observation other) {
     return schemaVersion == other.schemaVersion
+        && subscription.equals(other.subscription)
         && editIds.equals(other.editIds)
         && ownEditIds.equals(other.ownEditIds)
         && rows.equals(other.rows);

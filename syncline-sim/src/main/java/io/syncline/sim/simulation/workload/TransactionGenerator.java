@@ -2,10 +2,12 @@ package io.syncline.sim.simulation.workload;
 
 import static java.util.stream.Collectors.joining;
 
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.model.Edit;
 import io.syncline.sim.model.RowId;
 import io.syncline.sim.model.SqlValue;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,23 +32,38 @@ public final class TransactionGenerator {
   /** Commits one transaction on the replica that shows {@code before}, and returns its edits. */
   public List<ItemEdit> commitTransaction(Database database, Observation before) {
     Set<RowId> visibleRows = new HashSet<>(before.rows().keySet());
+    boolean isPartitioned = new PartitionStore(database).isPartitioned();
     List<ItemEdit> edits = new ArrayList<>();
     for (int remaining = 1 + random.nextInt(MAX_EDIT_COUNT); remaining > 0; remaining--) {
-      edits.add(generateEdit(before.columns(), visibleRows));
+      edits.add(generateEdit(before, isPartitioned, visibleRows));
     }
     database.runInTransaction(
         () -> {
           for (ItemEdit edit : edits) {
-            database.execute("INSERT INTO marker VALUES (?)", edit.id());
-            executeEdit(database, edit, before.columns());
+            String prefix =
+                isPartitioned && WorkloadPartitions.isShared(edit.id()) ? "shared_" : "";
+            String region =
+                isPartitioned && prefix.isEmpty()
+                    ? ", " + WorkloadPartitions.getIndex(edit.id())
+                    : "";
+            database.execute(
+                "INSERT INTO " + prefix + "marker VALUES (?" + region + ")", edit.id());
+            executeEdit(database, prefix + "item", region, edit, before.columns());
           }
         });
     return edits;
   }
 
-  private ItemEdit generateEdit(List<ItemColumn> columns, Set<RowId> visibleRows) {
+  private ItemEdit generateEdit(Observation before, boolean isPartitioned, Set<RowId> visibleRows) {
+    int key;
+    do {
+      key = random.nextInt(1 + random.nextInt(KEY_COUNT));
+    } while (!WorkloadPartitions.containsId(before.subscription(), key));
+    nextEditId +=
+        isPartitioned ? Math.floorMod(key - nextEditId, WorkloadPartitions.PARTITION_COUNT) : 0;
     int editId = nextEditId++;
-    RowId rowId = ItemEdit.createRowId(random.nextInt(1 + random.nextInt(KEY_COUNT)));
+    RowId rowId = ItemEdit.createRowId(key);
+    List<ItemColumn> columns = before.columns();
     Map<Integer, SqlValue> values = new TreeMap<>();
     if (visibleRows.add(rowId)) {
       columns.forEach(column -> values.put(column.id(), column.createValue(editId)));
@@ -61,7 +78,9 @@ public final class TransactionGenerator {
     return new ItemEdit(editId, Edit.Kind.UPDATE, rowId, values);
   }
 
-  private static void executeEdit(Database database, ItemEdit edit, List<ItemColumn> columns) {
+  /** {@code region} is empty, or a comma and the value of that column. */
+  private static void executeEdit(
+      Database database, String table, String region, ItemEdit edit, List<ItemColumn> columns) {
     List<ItemColumn> writtenColumns =
         columns.stream().filter(column -> edit.values().containsKey(column.id())).toList();
     String names = writtenColumns.stream().map(ItemColumn::name).collect(joining(", "));
@@ -71,9 +90,12 @@ public final class TransactionGenerator {
     parameters.add(edit.rowId().key().get(0).bits());
     String sql =
         switch (edit.kind()) {
-          case INSERT -> "INSERT INTO item(" + names + ", id) VALUES (" + placeholders + ", ?)";
-          case UPDATE -> "UPDATE item SET " + names + " = ? WHERE id = ?";
-          case DELETE -> "DELETE FROM item WHERE id = ?";
+          case INSERT ->
+              Text.format(
+                  "INSERT INTO %s(%s, id%s) VALUES (%s, ?%s)",
+                  table, names, region.isEmpty() ? "" : ", region", placeholders, region);
+          case UPDATE -> "UPDATE " + table + " SET " + names + " = ? WHERE id = ?";
+          case DELETE -> "DELETE FROM " + table + " WHERE id = ?";
         };
     database.execute(sql, parameters.toArray());
   }

@@ -3,7 +3,7 @@ package io.syncline.sim.simulation.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.time.Clock;
-import io.syncline.storage.sqlite.Database;
+import io.syncline.pages.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,0 @@
-#!/usr/bin/env python3
-"""P1, P2: like rebuild_spreads_two_flipped_bits.py, in a column that a migration has transformed."""
-
-from rebuild_spreads_two_flipped_bits import load_damaged_snapshot
-from fleet import run_scenario
-
-run_scenario(lambda fleet, is_control: load_damaged_snapshot(fleet, is_control, "UPDATE job SET note = lower(note);"))

@@ -1,0 +1,147 @@
+package io.syncline.cli.admin;
+
+import io.syncline.cli.report.FleetMember;
+import io.syncline.core.util.Text;
+import io.syncline.sync.depot.SiteStatus;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the device table that the page shows, so that a response does not grow with the
+ * fleet.
+ *
+ * @param searchText a lower-case part of the name of a device or its depot
+ * @param staleAge the age from which a device's last complete push counts as stale
+ */
+public record DeviceQuery(
+    String searchText, Duration staleAge, Comparator<FleetMember> order, int pageIndex) {
+  private static final int PAGE_SIZE = 50;
+  private static final int MAX_NUMBER = 1_000_000;
+
+  private static final Map<String, Comparator<FleetMember>> ORDERS =
+      Map.ofEntries(
+          Map.entry("name", Comparator.comparing(member -> member.identity().name())),
+          Map.entry("last_sync", compareSyncs(SiteStatus.Sync::epochMillis)),
+          Map.entry("duration_millis", compareSyncs(SiteStatus.Sync::durationMillis)),
+          Map.entry("release", compareSyncs(SiteStatus.Sync::release)),
+          Map.entry("depot", Comparator.comparing(DeviceQuery::getDepotName)),
+          Map.entry("partitions", Comparator.comparing(member -> member.subscription().toString())),
+          Map.entry("schema_version", compareSyncs(SiteStatus.Sync::schemaVersion)),
+          Map.entry(
+              "pinned_version",
+              compareSyncs(sync -> Objects.requireNonNullElse(sync.pinnedVersion(), 0))),
+          Map.entry("pending_edit_count", compareSyncs(SiteStatus.Sync::pendingEditCount)),
+          Map.entry("quarantined_edit_count", compareSyncs(SiteStatus.Sync::quarantinedEditCount)),
+          Map.entry("problem", Comparator.comparing(DeviceQuery::hasProblem)));
+
+  /**
+   * Parses the query of a URL, with the optional parameters {@code search}, {@code stale_hours},
+   * {@code sort} and {@code page}.
+   *
+   * @throws IllegalArgumentException if a value is invalid
+   */
+  public static DeviceQuery parseQuery(String rawQuery) {
+    Map<String, String> parameters = new HashMap<>();
+    for (String pair : rawQuery.split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      if (parts.length == 2 && !parts[1].isEmpty()) {
+        parameters.put(parts[0], URLDecoder.decode(parts[1], StandardCharsets.UTF_8));
+      }
+    }
+    String sort = parameters.getOrDefault("sort", "last_sync");
+    Comparator<FleetMember> order = ORDERS.get(sort.replaceFirst("^-", ""));
+    if (order == null) {
+      throw new IllegalArgumentException(
+          Text.format("sort=%s must be one of %s", sort, new TreeSet<>(ORDERS.keySet())));
+    }
+    return new DeviceQuery(
+        parameters.getOrDefault("search", "").strip().toLowerCase(Locale.ROOT),
+        Duration.ofSeconds((long) (parseNumber(parameters, "stale_hours", "24") * 3600)),
+        sort.startsWith("-") ? order.reversed() : order,
+        (int) parseNumber(parameters, "page", "0"));
+  }
+
+  /** Returns, by the name of each filter, the matching devices in order. */
+  Map<String, List<FleetMember>> selectDevices(DepotObservation observation) {
+    List<FleetMember> devices =
+        observation.members().stream()
+            .filter(member -> !member.identity().role().isDepot())
+            .filter(
+                member ->
+                    (member.identity().name() + " " + getDepotName(member))
+                        .toLowerCase(Locale.ROOT)
+                        .contains(searchText))
+            .sorted(order)
+            .toList();
+    Instant staleTime = observation.time().minus(staleAge);
+    int latestVersion = observation.replica().latestSchemaVersion();
+    Map<String, Predicate<FleetMember>> filters =
+        Map.of(
+            "all", member -> true,
+            "stale", member -> member.isUnsyncedSince(staleTime),
+            "unsent",
+                testSync(sync -> sync.pendingEditCount() > 0)
+                    .or(FleetMember::isClockRefused)
+                    .or(member -> member.isUnsyncedSince(staleTime)),
+            "behind", testSync(sync -> sync.schemaVersion() < latestVersion),
+            "quarantine", testSync(sync -> sync.quarantinedEditCount() > 0),
+            "pinned", testSync(sync -> sync.pinnedVersion() != null),
+            "problem", DeviceQuery::hasProblem);
+    Map<String, List<FleetMember>> matches = new TreeMap<>();
+    filters.forEach(
+        (name, filter) ->
+            matches.put(
+                name, devices.stream().filter(filter.and(member -> !member.isRevoked())).toList()));
+    matches.put("revoked", devices.stream().filter(FleetMember::isRevoked).toList());
+    return matches;
+  }
+
+  /** Returns the requested page of {@code devices}, or the last one. */
+  List<FleetMember> selectPage(List<FleetMember> devices) {
+    int startIndex = Math.min(pageIndex, Math.max(0, devices.size() - 1) / PAGE_SIZE) * PAGE_SIZE;
+    return devices.subList(startIndex, Math.min(devices.size(), startIndex + PAGE_SIZE));
+  }
+
+  private static double parseNumber(
+      Map<String, String> parameters, String name, String defaultText) {
+    String text = parameters.getOrDefault(name, defaultText);
+    if (!text.matches("\\d*\\.?\\d+")) {
+      throw new IllegalArgumentException(
+          Text.format("%s=%s must be a decimal number of at least 0", name, text));
+    }
+    return Math.min(MAX_NUMBER, Double.parseDouble(text));
+  }
+
+  private static <T extends Comparable<T>> Comparator<FleetMember> compareSyncs(
+      Function<SiteStatus.Sync, T> key) {
+    Comparator<SiteStatus.@Nullable Sync> order = Comparator.nullsFirst(Comparator.comparing(key));
+    return (first, second) -> order.compare(first.lastSync(), second.lastSync());
+  }
+
+  private static Predicate<FleetMember> testSync(Predicate<SiteStatus.Sync> condition) {
+    return member -> Optional.ofNullable(member.lastSync()).filter(condition).isPresent();
+  }
+
+  private static boolean hasProblem(FleetMember member) {
+    return member.isClockRefused()
+        || testSync(sync -> sync.problem() != null || sync.warning() != null).test(member);
+  }
+
+  private static String getDepotName(FleetMember member) {
+    return Objects.requireNonNullElse(member.depotName(), "");
+  }
+}

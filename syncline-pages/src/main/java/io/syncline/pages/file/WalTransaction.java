@@ -1,0 +1,361 @@
+package io.syncline.pages.file;
+
+import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.StorageException;
+import java.io.IOException;
+import java.util.BitSet;
+
+/**
+ * One commit of page images, planned on a pinned snapshot without the write lock. Only the {@link
+ * PageStore} methods are thread-safe, and none of them may run during the other methods, except
+ * from within {@link Plan#rebasePlan}.
+ */
+public final class WalTransaction implements PageStore, AutoCloseable {
+  /** After this many overwritten stagings, the last attempt keeps the write lock. */
+  private static final int MAX_STAGING_COUNT = 3;
+
+  private final LiveDatabase database;
+  private final Clock clock;
+  private final WriteLock lock;
+  private final SnapshotPin pin;
+  private final PageAllocator allocator = new PageAllocator();
+
+  /** Pages whose last frame the plan needs. Also guards {@link #revertedPages}. */
+  private final BitSet writtenPages = new BitSet();
+
+  /** Pages whose last frame must be superseded. */
+  private final BitSet revertedPages = new BitSet();
+
+  private BitSet clientPages = new BitSet();
+  private WalState snapshot;
+  private DatabaseHeader header;
+  private FrameWriter frames;
+  private int gapFrameCount;
+  private long maxFrameCount = Long.MAX_VALUE;
+
+  /** The pages passed to {@link #frames}. Guarded by {@link #writtenPages}. */
+  private long writtenFrameCount;
+
+  private int stagingCount = 1;
+  private int stagingStartFrameCount;
+  private int rebaseCount;
+  private boolean isDurable = true;
+  private long rebaseDeadlineNanos;
+  private volatile boolean hasRebaseDeadline;
+
+  /** The changes that a transaction commits. */
+  public interface Plan {
+    /**
+     * Reverts what depends on {@code changedPages} and plans it again on the new snapshot. It
+     * starts under the write lock, which the store releases if planning takes too long.
+     */
+    void rebasePlan(BitSet changedPages);
+  }
+
+  /** Pins the last commit, and runs {@code onSnapshot} while the write lock keeps it the last. */
+  public WalTransaction(LiveDatabase database, Runnable onSnapshot) {
+    this.database = database;
+    clock = database.getClock();
+    lock = database.createWriteLock();
+    pin = database.createSnapshotPin();
+    boolean isOpen = false;
+    try {
+      pin.acquireMutex();
+      snapshot = pin.pinLastCommit(database, lock, onSnapshot);
+      gapFrameCount = getMinGapFrameCount();
+      stagingStartFrameCount = snapshot.frameCount();
+      frames = new FrameWriter(database, lock, snapshot, gapFrameCount);
+      header = readHeader();
+      allocator.loadSnapshot(this, header);
+      isOpen = true;
+    } catch (IOException | StorageException e) {
+      throw new PageWriteAbortedException("cannot pin a snapshot", e);
+    } finally {
+      if (!isOpen) {
+        close();
+      }
+    }
+  }
+
+  public int getSchemaCookie() {
+    return header.getSchemaCookie();
+  }
+
+  /** Syncs staged frames from the start, and not only once a client has committed. */
+  public void expectClientCommits() {
+    frames.expectClientCommits();
+  }
+
+  /** Lets the commit return before it is durable. */
+  public void skipFinalSync() {
+    isDurable = false;
+  }
+
+  @Override
+  public int getPageSize() {
+    return snapshot.pageSize();
+  }
+
+  @Override
+  public int getUsableSize() {
+    return header.getUsableSize();
+  }
+
+  @Override
+  public int getPageCount() {
+    return snapshot.pageCount();
+  }
+
+  @Override
+  public void readPage(int pageNumber, byte[] page) {
+    releaseLockAfterDeadline();
+    readCommittedPage(database.getCommittedFrames(), snapshot.pageCount(), pageNumber, page);
+  }
+
+  /** Returns the present snapshot, which the pin keeps readable after the store has moved on. */
+  public PageSource retainSnapshot() {
+    CommittedFrames committed = database.getCommittedFrames().copyFrames();
+    int pageCount = snapshot.pageCount();
+    return new PageSource() {
+      @Override
+      public int getPageCount() {
+        return pageCount;
+      }
+
+      @Override
+      public void readPage(int pageNumber, byte[] page) {
+        readCommittedPage(committed, pageCount, pageNumber, page);
+      }
+    };
+  }
+
+  private void readCommittedPage(
+      CommittedFrames committed, int pageCount, int pageNumber, byte[] page) {
+    if (pageNumber < 1 || pageNumber > pageCount) {
+      throw PageWriteAbortedException.ofCorruptPage(pageNumber, "it is outside the database");
+    }
+    int frameNumber = committed.findFrame(pageNumber);
+    PositionalFile file = frameNumber == 0 ? database.getMainFile() : database.getWal();
+    long position =
+        frameNumber == 0
+            ? (pageNumber - 1L) * page.length
+            : WalFormat.getFramePosition(frameNumber, page.length) + WalFormat.FRAME_HEADER_SIZE;
+    try {
+      if (!file.readBytes(position, page)) {
+        throw PageWriteAbortedException.ofCorruptPage(pageNumber, "the file is truncated");
+      }
+    } catch (IOException e) {
+      throw new PageWriteAbortedException("cannot read pageNumber=" + pageNumber, e);
+    }
+  }
+
+  public void setMaxFrameCount(long frameCount) {
+    maxFrameCount = frameCount;
+  }
+
+  @Override
+  public void writePage(int pageNumber, byte[] page) {
+    releaseLockAfterDeadline();
+    synchronized (writtenPages) {
+      if (++writtenFrameCount > maxFrameCount) {
+        throw new PlanTooLargeException("the commit exceeds maxFrameCount=" + maxFrameCount);
+      }
+      writtenPages.set(pageNumber);
+    }
+    try {
+      frames.writePage(pageNumber, page);
+    } catch (IOException e) {
+      throw new PageWriteAbortedException("cannot write the WAL", e);
+    }
+  }
+
+  @Override
+  public int allocatePage() {
+    return allocator.allocatePage();
+  }
+
+  @Override
+  public int[] allocatePages(int count) {
+    return allocator.allocatePages(count);
+  }
+
+  @Override
+  public void freePage(int pageNumber) {
+    allocator.freePage(pageNumber);
+  }
+
+  @Override
+  public void revertPage(int pageNumber) {
+    synchronized (writtenPages) {
+      if (writtenPages.get(pageNumber)) {
+        writtenPages.clear(pageNumber);
+        revertedPages.set(pageNumber);
+      }
+    }
+    allocator.revertPage(pageNumber);
+  }
+
+  /**
+   * Lets clients allocate one page for each frame in {@code gapFraction} of the gap, without taking
+   * one that the plan allocates from now on.
+   */
+  public void reservePagesForClients(double gapFraction) {
+    allocator.reservePagesForClients(Math.min((int) (gapFraction * gapFrameCount), getPageCount()));
+  }
+
+  /** Returns whether the plan has written, allocated or freed any of {@code pages}. */
+  public boolean usesAnyPage(BitSet pages) {
+    return writtenPages.intersects(pages) || allocator.usesAnyPage(pages);
+  }
+
+  public void revertAllPages() {
+    revertedPages.or(writtenPages);
+    writtenPages.clear();
+    allocator.revertAllPages();
+  }
+
+  /** Returns the pages of the present rebase, without those that only have to be staged again. */
+  public BitSet getClientPages() {
+    return clientPages;
+  }
+
+  public int getVerifiedFrameCount() {
+    return database.getCommittedFrames().getFrameCount();
+  }
+
+  /**
+   * After the commit, moves the snapshot to the last commit and adds the pages that clients have
+   * written to {@code changedPages}. The caller holds the write lock on another connection.
+   */
+  public void followLaterCommits(BitSet changedPages) {
+    try {
+      advanceSnapshot(changedPages);
+    } catch (IOException e) {
+      throw new PageWriteAbortedException("cannot read the WAL", e);
+    }
+  }
+
+  /**
+   * Rebases {@code plan} onto the last commit until that fits into one hold of the write lock, and
+   * commits it. The timeout grows with each attempt, so clients cannot starve the commit.
+   */
+  public PageCommit commitPlan(Plan plan) {
+    try {
+      long timeoutNanos = database.getSettings().rebaseTimeoutNanos();
+      do {
+        frames.prepareCommit();
+        BitSet changedPages = acquireLockAfterVerification();
+        rebaseDeadlineNanos = clock.getMonotonicNanos() + timeoutNanos;
+        advanceSnapshot(changedPages);
+        clientPages = (BitSet) changedPages.clone();
+        restageIfOverwritten(changedPages);
+        hasRebaseDeadline = gapFrameCount > 0;
+        plan.rebasePlan(changedPages);
+        hasRebaseDeadline = false;
+        timeoutNanos += timeoutNanos / 4 + 1;
+      } while (!lock.isHeld());
+
+      frames.retainLock();
+      restoreRevertedPages();
+      byte[] firstPage = allocator.writeFreelist(this, header);
+      if (database.readStateAfter(snapshot).frameCount() != snapshot.frameCount()) {
+        throw new PageWriteAbortedException(
+            "a client committed despite the write lock: this process must not open the -shm file");
+      }
+      int frameCount =
+          frames.commitFrames(snapshot, firstPage, allocator.getPageCount(), isDurable);
+      return new PageCommit(frames.getProtocol(), frameCount, rebaseCount, lock.getMaxHoldNanos());
+    } catch (IOException e) {
+      throw new PageWriteAbortedException("cannot write the WAL", e);
+    }
+  }
+
+  /** Verifies many new frames without the lock, and returns their pages. */
+  private BitSet acquireLockAfterVerification() throws IOException {
+    BitSet changedPages = new BitSet();
+    lock.acquireLock();
+    WalState state = database.readStateAfter(snapshot);
+    if (state.frameCount() - snapshot.frameCount() > getMinGapFrameCount() / 4) {
+      lock.releaseLock();
+      verifyFrames(state, changedPages);
+      lock.acquireLock();
+    }
+    return changedPages;
+  }
+
+  private void verifyFrames(WalState state, BitSet changedPages) throws IOException {
+    if (!database.getCommittedFrames().verifyFrames(database.getWal(), state, changedPages)) {
+      throw new PageWriteAbortedException("a client committed a frame with an invalid checksum");
+    }
+  }
+
+  /** Moves to the last commit, and adds the pages on which the plan can no longer rely. */
+  private void advanceSnapshot(BitSet changedPages) throws IOException {
+    WalState state = database.readStateAfter(snapshot);
+    verifyFrames(state, changedPages);
+    if (state.frameCount() > snapshot.frameCount()) {
+      rebaseCount++;
+      int schemaCookie = header.getSchemaCookie();
+      snapshot = state;
+      header = readHeader();
+      if (header.getSchemaCookie() != schemaCookie) {
+        throw new PageWriteAbortedException("a client changed the schema");
+      }
+      changedPages.or(allocator.loadSnapshot(this, header));
+    }
+  }
+
+  private void restageIfOverwritten(BitSet changedPages) throws IOException {
+    if (!frames.verifyStagedFrames(snapshot)) {
+      int clientFrameCount = snapshot.frameCount() - stagingStartFrameCount;
+      stagingStartFrameCount = snapshot.frameCount();
+      gapFrameCount =
+          stagingCount++ < MAX_STAGING_COUNT ? 4 * gapFrameCount + 2 * clientFrameCount : 0;
+      frames = new FrameWriter(database, lock, snapshot, gapFrameCount);
+      frames.expectClientCommits();
+      writtenFrameCount = 0;
+      changedPages.or(writtenPages);
+      revertedPages.clear();
+    }
+  }
+
+  /** Supersedes the frames that the plan no longer needs with the snapshot's images. */
+  private void restoreRevertedPages() {
+    revertedPages.andNot(writtenPages);
+    revertedPages.andNot(allocator.getFreePages());
+    byte[] page = new byte[getPageSize()];
+    for (int pageNumber = revertedPages.nextSetBit(0);
+        pageNumber >= 0 && pageNumber <= snapshot.pageCount();
+        pageNumber = revertedPages.nextSetBit(pageNumber + 1)) {
+      readPage(pageNumber, page);
+      writePage(pageNumber, page);
+    }
+  }
+
+  /** Releases the write lock if a rebase has exceeded its timeout. */
+  public void releaseLockAfterDeadline() {
+    if (hasRebaseDeadline && clock.getMonotonicNanos() - rebaseDeadlineNanos > 0) {
+      hasRebaseDeadline = false;
+      lock.releaseLock();
+    }
+  }
+
+  private int getMinGapFrameCount() {
+    return Math.max(1, database.getSettings().minGapSize() / getPageSize());
+  }
+
+  private DatabaseHeader readHeader() {
+    byte[] page = new byte[getPageSize()];
+    readPage(1, page);
+    return new DatabaseHeader(page);
+  }
+
+  @Override
+  public void close() {
+    try {
+      lock.releaseLock();
+    } finally {
+      pin.releaseAll();
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.migration.CorrectionRecipe;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.BodySpool;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.LateEditQueue.Row;
+import io.syncline.storage.row.RowClocks;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Computes one correction, and the late writes to list with it. It writes only to the new shadow.
+ */
+final class CorrectionComputation {
+  private final Replica replica;
+  private final Migration migration;
+  private final CorrectionRecipe recipe;
+  private final CorrectionInputs inputs;
+  private final ListedRows listedRows;
+  private final Timestamp time;
+
+  CorrectionComputation(
+      Replica replica,
+      Migration migration,
+      CorrectionRecipe recipe,
+      CorrectionInputs inputs,
+      ListedRows listedRows) {
+    this.replica = replica;
+    this.migration = migration;
+    this.recipe = recipe;
+    this.inputs = inputs;
+    this.listedRows = listedRows;
+    time = new Timestamp(findUnusedClock(), migration.getCorrectionSiteId());
+  }
+
+  private long findUnusedClock() {
+    long lastClock = migration.getResidualEffects().clock();
+    long[] usedClock = {lastClock - ResidualEffects.CORRECTION_CLOCK_COUNT};
+    for (Row edit : inputs.sentEdits()) {
+      streamTimes(edit.state())
+          .filter(sent -> sent.clock() <= lastClock)
+          .forEach(sent -> usedClock[0] = Math.max(usedClock[0], sent.clock()));
+    }
+    if (usedClock[0] == lastClock) {
+      throw new UnusableShadowException("the clocks of its corrections are used up");
+    }
+    return usedClock[0] + 1;
+  }
+
+  static Stream<Timestamp> streamTimes(RowState row) {
+    return Stream.concat(
+        Stream.of(row.insertTime(), row.deleteTime()).filter(Objects::nonNull),
+        row.cells().stream().map(Cell::timestamp));
+  }
+
+  /**
+   * Returns a part of a sent correction without the cells that stand for writes on the new schema.
+   */
+  Optional<Batch> removeMovedReferences(Batch part) {
+    List<Row> rows = new ArrayList<>();
+    readNewSchemaWrites(
+        writes -> {
+          for (Row edit : LateEditQueue.listRows(part)) {
+            RowState state = edit.state();
+            List<Cell> cells =
+                state.cells().stream()
+                    .filter(cell -> !writes.containsCell(RowId.of(edit), cell))
+                    .toList();
+            if (!cells.isEmpty() || state.cells().isEmpty()) {
+              rows.add(new Row(edit.tableId(), state.withCells(cells)));
+            }
+          }
+        });
+    return rows.isEmpty()
+        ? Optional.empty()
+        : Optional.of(LateEditQueue.encodeRows(rows, part.header(), migration));
+  }
+
+  /**
+   * Returns the correction; empty if it has no edit.
+   *
+   * @param hasUnqueuedEdits whether the shadow is new, and has late edits from before the
+   *     publication
+   */
+  List<Batch> computeCorrection(
+      ShadowRun run, boolean hasUnqueuedEdits, BodySpool body, Path directory) {
+    CorrectionBuilder builder =
+        new CorrectionBuilder(migration, recipe, time, inputs.published(), body);
+    DiscardedWriteDetector detector =
+        new DiscardedWriteDetector(migration, recipe, time, inputs, builder, listedRows);
+    inputs
+        .shadow()
+        .getDatabase()
+        .runInTransaction(() -> examineLateEdits(run, hasUnqueuedEdits, detector));
+    List<CauseFinder.Effect> withheldEffects = new ArrayList<>();
+    try (BodySpool spool = new BodySpool(directory)) {
+      Batch difference = builder.computeDifference(inputs.expected().getDatabase(), spool);
+      Map<RowId, CorrectionGuard.Deviation> deviations = new LinkedHashMap<>();
+      readNewSchemaWrites(
+          writes -> {
+            CorrectionGuard guard =
+                new CorrectionGuard(
+                    recipe,
+                    writes,
+                    inputs.sentEdits(),
+                    inputs.published(),
+                    inputs.expected(),
+                    inputs.uncorrected());
+            deviations.putAll(
+                guard.findDeviations(
+                    consumer ->
+                        difference.forEachRow(
+                            (tableId, change) -> consumer.accept(new Row(tableId, change)))));
+            guard.getMovedReferences().forEach(builder::addAnnotatedEdit);
+          });
+      difference.forEachRow(
+          (tableId, change) -> {
+            Row edit = new Row(tableId, change);
+            if (!deviations.containsKey(RowId.of(edit))) {
+              builder.addWinningEdit(edit);
+              detector.examineCorrection(edit);
+            }
+          });
+      deviations.forEach(
+          (row, deviation) -> {
+            inputs
+                .published()
+                .findDifference(row, deviation.values(), time)
+                .ifPresent(change -> builder.addWinningEdit(new Row(row.tableId(), change)));
+            Map<Integer, Value> expected = inputs.expected().readValues(row);
+            List<Value> expectedValues = deviation.columnIds().stream().map(expected::get).toList();
+            // A row that the new schema uses stays, even if its INSERT should have been omitted.
+            boolean isShown =
+                expected.isEmpty() == deviation.values().isEmpty()
+                    && expectedValues.equals(
+                        deviation.columnIds().stream().map(deviation.values()::get).toList());
+            String caseName = "deviation " + expectedValues;
+            if (!isShown && listedRows.addCase(row, caseName)) {
+              withheldEffects.add(
+                  new CauseFinder.Effect(
+                      row, caseName, deviation.columnIds(), 0, (causeRow, write) -> false));
+            }
+          });
+    }
+    detector.listRemainingWrites();
+    new CauseFinder(migration, inputs.shadow(), run, listedRows, withheldEffects).listCauses();
+    return builder.buildBatches(new LateEditQueue(replica.getDatabase()));
+  }
+
+  private void examineLateEdits(
+      ShadowRun run, boolean hasUnqueuedEdits, DiscardedWriteDetector detector) {
+    LateReferences references = new LateReferences(migration, recipe, inputs.shadow());
+    ModificationTimes times = new ModificationTimes(inputs.shadow());
+    BiConsumer<Row, Map<Integer, Value>> examiner =
+        (edit, previousValues) -> {
+          CauseFinder.recordPreviousRow(
+              inputs.shadow().getDatabase(), time.clock(), RowId.of(edit), previousValues);
+          references.recordEdit(edit);
+          detector.examineLateEdit(times.removeCells(edit));
+        };
+    if (hasUnqueuedEdits) {
+      // Their previous values are unknown, so such a row can only be undone whole.
+      forEachUnqueuedEdit(edit -> examiner.accept(edit, Map.of()));
+    }
+    run.forEachRow(
+        edit -> examiner.accept(edit, inputs.previousShadow().readValues(RowId.of(edit))),
+        edit -> listedRows.addUncorrectedRow(times.removeCells(edit)));
+  }
+
+  private void forEachUnqueuedEdit(Consumer<Row> consumer) {
+    ResidualEffects effects = migration.getResidualEffects();
+    RowReader base = inputs.previousShadow();
+    Predicate<Timestamp> isLate = write -> effects.isLate(write.siteId(), write.clock());
+    for (ResidualEffects.TableUse use : effects.tables()) {
+      new RowClocks(base.getDatabase())
+          .forEachClock(
+              base.getCatalog().getTable(use.tableId()),
+              clock -> {
+                if (streamTimes(clock).anyMatch(isLate)) {
+                  RowState row = base.readRow(new RowId(use.tableId(), clock.key()));
+                  consumer.accept(
+                      new Row(
+                          use.tableId(),
+                          row.withCells(
+                              row.cells().stream()
+                                  .filter(cell -> isLate.test(cell.timestamp()))
+                                  .toList())));
+                }
+              });
+    }
+  }
+
+  private void readNewSchemaWrites(Consumer<NewSchemaWrites> consumer) {
+    Database database = replica.getDatabase();
+    database.callInSnapshot(
+        () -> {
+          try (RowReader live = new RowReader(database, replica.getSchema().getCatalog());
+              NewSchemaWrites writes =
+                  new NewSchemaWrites(migration, recipe, live, inputs.shadow())) {
+            consumer.accept(writes);
+          }
+          return true;
+        });
+  }
+}

@@ -1,0 +1,320 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.migration.CorrectionRecipe;
+import io.syncline.core.row.KeyVersions;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.storage.batch.LateEditQueue.Row;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rows in which the corrections, sent or not, must yield to a write on the new schema:
+ *
+ * <ul>
+ *   <li>A row that such a write has edited or referenced is not deleted.
+ *   <li>A value that refers to a row that it has deleted, or duplicates its UNIQUE value, is not
+ *       written. A row that exists only through a correction is then omitted.
+ * </ul>
+ *
+ * <p>The result depends only on the writes that headquarters has, not on their order of arrival.
+ */
+final class CorrectionGuard {
+  private final CorrectionRecipe recipe;
+  private final NewSchemaWrites writes;
+  private final Iterable<Row> sentEdits;
+  private final RowReader corrected;
+  private final RowReader expected;
+  private final @Nullable RowReader uncorrected;
+  private final Map<RowId, Deviation> deviations = new LinkedHashMap<>();
+  private final List<Row> movedReferences = new ArrayList<>();
+
+  /** The rows that corrections delete or omit. */
+  private final Set<RowId> removedRows = new LinkedHashSet<>();
+
+  /** The rows that corrections would delete or omit if the new schema did not use them. */
+  private final Set<RowId> keptRows = new HashSet<>();
+
+  /** The sent INSERTs and UPDATEs of {@link #removedRows}; null until a row needs them. */
+  private @Nullable Map<RowId, RowState> sentWrites;
+
+  /**
+   * A row that must differ from the file's result.
+   *
+   * @param columnIds the inputs of the violated constraints; none if the row is kept from a DELETE
+   * @param values the row to show, as {@link RowReader#readValues} gives it
+   */
+  record Deviation(List<Integer> columnIds, Map<Integer, Value> values) {}
+
+  /**
+   * Creates a guard for one call of {@link #findDeviations}.
+   *
+   * @param corrected the rows after {@code sentEdits}
+   * @param expected the rows after the new edits too
+   * @param uncorrected the rows without either; null if the caller needs no {@link
+   *     Deviation#values}
+   */
+  CorrectionGuard(
+      CorrectionRecipe recipe,
+      NewSchemaWrites writes,
+      Iterable<Row> sentEdits,
+      RowReader corrected,
+      RowReader expected,
+      @Nullable RowReader uncorrected) {
+    this.recipe = recipe;
+    this.writes = writes;
+    this.sentEdits = sentEdits;
+    this.corrected = corrected;
+    this.expected = expected;
+    this.uncorrected = uncorrected;
+  }
+
+  /** {@code newEdits} passes the edits of the next correction to its argument. */
+  Map<RowId, Deviation> findDeviations(Consumer<Consumer<Row>> newEdits) {
+    newEdits.accept(
+        edit -> {
+          if (edit.state().deleteTime() != null) {
+            removedRows.add(RowId.of(edit));
+          }
+        });
+    for (Row edit : sentEdits) {
+      RowId row = RowId.of(edit);
+      Timestamp deleteTime = edit.state().deleteTime();
+      if (deleteTime != null
+          && readTargetValues(row).isEmpty()
+          && deleteTime.equals(corrected.readClock(row).deleteTime())) {
+        removedRows.add(row);
+      }
+    }
+    keepUsedRows(new LinkedHashSet<>(removedRows));
+    Set<RowId> omittedRows = new LinkedHashSet<>();
+    do { // An omitted row can be the parent of another.
+      omittedRows.clear();
+      Consumer<Row> checker = edit -> checkConstraints(edit, omittedRows);
+      sentEdits.forEach(checker);
+      newEdits.accept(checker);
+      removedRows.addAll(omittedRows);
+      keepUsedRows(omittedRows);
+    } while (!omittedRows.isEmpty());
+    return deviations;
+  }
+
+  /** Returns the edits that move references from a removed lookup row to its duplicate. */
+  List<Row> getMovedReferences() {
+    return movedReferences;
+  }
+
+  private void checkConstraints(Row edit, Set<RowId> omittedRows) {
+    RowId row = RowId.of(edit);
+    for (ForeignKey key : writes.listForeignKeys(row.tableId())) {
+      if (isPendingWrite(edit, key.columns())
+          && findParent(key, row, readTargetValues(row))
+              .filter(this::isMissingParent)
+              .isPresent()) {
+        withholdColumns(edit, key.columns(), canSetNull(key, row), omittedRows);
+      }
+    }
+    for (DuplicateQuery query : writes.listDuplicateQueries(row.tableId())) {
+      if (isPendingWrite(edit, query.columns())
+          && writes
+              .streamDuplicates(query, row, readTargetValues(row))
+              .anyMatch(other -> mustYield(row, other, query.columns()))) {
+        withholdColumns(edit, query.columns(), false, omittedRows);
+      }
+    }
+  }
+
+  private Optional<RowId> findParent(ForeignKey key, RowId row, Map<Integer, Value> values) {
+    return key.findParent(writes.computeShownValues(row, key.columns(), values));
+  }
+
+  /** The input of a generated or computed column can hold more than the reference. */
+  private boolean canSetNull(ForeignKey key, RowId row) {
+    Table table = corrected.getCatalog().getTable(row.tableId());
+    return key.setsNull()
+        && listInputIds(row, key.columns()).stream()
+            .map(table::getColumn)
+            .allMatch(column -> !column.isNotNull() && key.columns().ids().contains(column.id()));
+  }
+
+  /** If corrections change both duplicates, exactly one of them yields. */
+  private boolean mustYield(RowId row, RowId duplicate, LiveTable.Columns columns) {
+    boolean isDuplicateWritten = writes.isWritten(duplicate, columns);
+    if (!writes.isWritten(row, columns)) {
+      return isDuplicateWritten;
+    }
+    return uncorrected == null
+        || (isDuplicateWritten && duplicate.key().compareTo(row.key()) < 0)
+        || writes
+            .computeShownValues(duplicate, columns, uncorrected.readValues(duplicate))
+            .equals(writes.computeShownValues(duplicate, columns, readUnguardedValues(duplicate)));
+  }
+
+  /** Returns the columns of the migration's version on which {@code columns} depend. */
+  private List<Integer> listInputIds(RowId row, LiveTable.Columns columns) {
+    return corrected.getCatalog().getTable(row.tableId()).getLiveColumns().stream()
+        .map(Column::id)
+        .filter(columns.inputIds()::contains)
+        .toList();
+  }
+
+  private boolean isPendingWrite(Row edit, LiveTable.Columns columns) {
+    return columns.inputIds().stream().anyMatch(id -> writesColumn(edit, id))
+        && !removedRows.contains(RowId.of(edit));
+  }
+
+  private static boolean writesColumn(Row edit, int columnId) {
+    return edit.state().isVisible() || edit.state().findCell(columnId) != null;
+  }
+
+  private boolean isMissingParent(RowId parent) {
+    return (removedRows.contains(parent) && deviations.containsKey(parent))
+        || writes.isDeleted(parent);
+  }
+
+  private void withholdColumns(
+      Row edit, LiveTable.Columns columns, boolean setsNull, Set<RowId> omittedRows) {
+    RowId row = RowId.of(edit);
+    List<Integer> columnIds =
+        listInputIds(row, columns).stream()
+            .filter(id -> !writes.isOverwritten(row, id, columns))
+            .toList();
+    if (writes.isDeleted(row) || columnIds.stream().noneMatch(id -> writesColumn(edit, id))) {
+      return; // The correction's values do not show.
+    }
+    Map<Integer, Value> previous = uncorrected == null ? Map.of() : uncorrected.readValues(row);
+    Map<Integer, Value> values = new TreeMap<>(readTargetValues(row));
+    if (setsNull) {
+      columnIds.forEach(id -> values.put(id, Value.NULL));
+    } else if (previous.isEmpty() || edit.state().isVisible()) {
+      values.clear();
+    } else {
+      columnIds.forEach(id -> values.put(id, previous.get(id)));
+    }
+    boolean isKept = values.isEmpty() && keptRows.contains(row);
+    if (!isKept && !values.equals(readTargetValues(row))) {
+      deviations.merge(
+          row,
+          new Deviation(columnIds, values),
+          (earlier, later) ->
+              new Deviation(
+                  Stream.concat(earlier.columnIds.stream(), columnIds.stream()).toList(), values));
+      if (values.isEmpty()) {
+        omittedRows.add(row);
+      }
+    }
+  }
+
+  private void keepUsedRows(Set<RowId> rows) {
+    Map<RowId, List<NewSchemaWrites.Reference>> referencesByParent = writes.findReferences(rows);
+    for (RowId row : rows) {
+      List<NewSchemaWrites.Reference> references = referencesByParent.get(row);
+      if (writes.isWritten(row, id -> true)
+          || (references != null && !tryMoveReferences(row, references))) {
+        keepRow(row);
+      }
+    }
+  }
+
+  /** Succeeds for a lookup row that {@link AddedLookupRows} has replaced by its duplicate. */
+  private boolean tryMoveReferences(RowId row, List<NewSchemaWrites.Reference> references) {
+    if (!recipe.lookupTableIds().contains(row.tableId())
+        || uncorrected == null
+        || expected.containsRow(row)) {
+      return false;
+    }
+    List<Row> edits =
+        writes.listDuplicateQueries(row.tableId()).stream()
+            .flatMap(
+                query ->
+                    writes
+                        .streamDuplicates(query, row, readLastValues(row))
+                        .filter(other -> writes.isWritten(other, query.columns())))
+            .limit(1)
+            .flatMap(
+                target ->
+                    references.stream()
+                        .flatMap(reference -> writes.moveReference(reference, target).stream()))
+            .toList();
+    return edits.size() == references.size() && movedReferences.addAll(edits);
+  }
+
+  /** Keeps {@code firstRow}, and the removed rows to which it refers, directly or not. */
+  private void keepRow(RowId firstRow) {
+    for (Deque<RowId> rows = new ArrayDeque<>(List.of(firstRow)); !rows.isEmpty(); ) {
+      RowId row = rows.pop();
+      if (removedRows.contains(row) && !writes.isDeleted(row) && !writes.hasLateDelete(row)) {
+        removedRows.remove(row);
+        keptRows.add(row);
+        Deviation omission = deviations.remove(row);
+        Map<Integer, Value> values = readLastValues(row);
+        deviations.put(
+            row, new Deviation(omission == null ? List.of() : omission.columnIds, values));
+        writes
+            .listForeignKeys(row.tableId())
+            .forEach(key -> findParent(key, row, values).ifPresent(rows::push));
+      }
+    }
+  }
+
+  /** Returns what {@code row} shows after the next correction, unless that deletes it. */
+  private Map<Integer, Value> readTargetValues(RowId row) {
+    Deviation deviation = deviations.get(row);
+    return deviation != null ? deviation.values : readUnguardedValues(row);
+  }
+
+  private Map<Integer, Value> readUnguardedValues(RowId row) {
+    Map<Integer, Value> values = expected.readValues(row);
+    return values.isEmpty() ? corrected.readValues(row) : values;
+  }
+
+  /** Returns what {@code row} would show if no correction deleted or omitted it. */
+  private Map<Integer, Value> readLastValues(RowId row) {
+    Map<Integer, Value> values = readUnguardedValues(row);
+    if (!values.isEmpty() || uncorrected == null) {
+      return values;
+    }
+    RowState state = uncorrected.readRow(row);
+    state = state.join(getSentWrites().getOrDefault(row, state));
+    if (state.isVisible()) {
+      Table table = corrected.getCatalog().getTable(row.tableId());
+      RowReader.putValues(
+          table.getKeyColumns(), KeyVersions.toStoredValues(table, row.key()), values);
+      values.putAll(uncorrected.readValues(row));
+      state.cells().stream()
+          .filter(cell -> !table.getColumn(cell.columnId()).isDropped())
+          .forEach(cell -> values.put(cell.columnId(), cell.requireValue()));
+    }
+    return values;
+  }
+
+  private Map<RowId, RowState> getSentWrites() {
+    if (sentWrites == null) {
+      sentWrites = new HashMap<>();
+      for (Row edit : sentEdits) {
+        RowId row = RowId.of(edit);
+        if (edit.state().deleteTime() == null
+            && (removedRows.contains(row) || keptRows.contains(row))) {
+          sentWrites.merge(row, edit.state(), RowState::join);
+        }
+      }
+    }
+    return sentWrites;
+  }
+}

@@ -1,0 +1,19 @@
+package io.syncline.planner.correction;
+
+import io.syncline.storage.batch.LateEditQueue.Row;
+
+/**
+ * The states from which one correction is computed.
+ *
+ * @param previousShadow the shadow without the new late edits
+ * @param uncorrected {@code shadow} after the migration
+ * @param published {@code uncorrected} after {@code sentEdits}, the earlier corrections
+ * @param expected {@code shadow} after the file
+ */
+record CorrectionInputs(
+    RowReader previousShadow,
+    RowReader shadow,
+    RowReader uncorrected,
+    RowReader published,
+    RowReader expected,
+    Iterable<Row> sentEdits) {}

@@ -1,0 +1,283 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.migration.CorrectionRecipe;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.BodySpool;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.LateEditQueue.Part;
+import io.syncline.storage.batch.LateEditQueue.Row;
+import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.migration.DropArchive;
+import io.syncline.storage.migration.ShadowFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Corrects one migration: from its shadow and the queued edits to the sealed batch. */
+final class CorrectionRun {
+  private final Replica replica;
+  private final Migration migration;
+  private final int version;
+  private final Clock clock;
+  private final LateEditQueue queue;
+  private final ShadowFiles shadows;
+  private final Path directory;
+  private final Runnable stopCheck;
+
+  /** Counts the shadows whose corrections the replica has. A file of an earlier one lacks edits. */
+  private long generation;
+
+  CorrectionRun(
+      Replica replica, Migration migration, long generation, Path directory, Runnable stopCheck) {
+    this.stopCheck = stopCheck;
+    this.replica = replica;
+    this.migration = migration;
+    this.generation = generation;
+    this.directory = directory;
+    version = migration.getVersion();
+    clock = replica.getSchema().getClock();
+    queue = new LateEditQueue(replica.getDatabase());
+    shadows = new ShadowFiles(replica.getSchema());
+  }
+
+  /**
+   * Returns false if the correction is sealed but could not be applied. The first call for a shadow
+   * can leave {@code waitingParts} in the queue.
+   */
+  boolean correctParts(List<Part> waitingParts) {
+    Corrector.deleteFiles(directory, scratchFile -> true);
+    List<Part> correctionParts = queue.listCorrectionParts(version);
+    Path baseFile = prepareShadow();
+    try (Database base = Database.openReadOnly(baseFile);
+        ListedRows listedRows = new ListedRows(replica, migration, directory)) {
+      // On the rows of the first run, any difference shows that the file is not repeatable.
+      boolean isCheck = correctionParts.isEmpty() && hasRowsOfFirstRun(base);
+      List<Part> lateParts = isCheck ? List.of() : waitingParts;
+      CorrectionRecipe recipe = ShadowRun.readRecipe(base, migration);
+      ShadowRun run =
+          new ShadowRun(migration, recipe, baseFile, queue, clock, directory, stopCheck);
+      try {
+        run.runFile(lateParts);
+      } catch (UnusableShadowException e) {
+        if (generation == 0) { // The shadow has the edits that were merged during the publication.
+          listedRows.addShadowEdits(base, getPreviousCatalog());
+          replica.getDatabase().runInTransaction(listedRows::publishList);
+        }
+        throw e;
+      }
+      useAddedLookupRows(run, recipe);
+      stopCheck.run();
+      try (BodySpool body = new BodySpool(directory)) {
+        List<Batch> correction =
+            buildCorrection(run, recipe, base, correctionParts, listedRows, body);
+        if (!correction.isEmpty() && isCheck) {
+          throw new UnusableShadowException("its file gives another result when it runs again");
+        }
+        if (!lateParts.isEmpty()) {
+          archiveConsumedValues(run);
+        }
+        commitCorrection(
+            correction,
+            listedRows,
+            run.getShadowFile(),
+            Stream.concat(lateParts.stream(), correctionParts.stream()).toList());
+        generation++;
+        if (!correction.isEmpty()) {
+          replica.mergeBatches(correction, Map.of());
+        }
+        return new AppliedBatches(replica.getDatabase()).selectUnapplied(correction).isEmpty();
+      }
+    }
+  }
+
+  /** Runs a {@link CorrectionReview}, and returns whether it needs {@link #correctParts}. */
+  boolean reviewCorrections() {
+    Corrector.deleteFiles(directory, scratchFile -> true);
+    long mergeCount = queue.getMergeCount();
+    Path file = prepareShadow();
+    try (Database shadow = Database.openReadOnly(file);
+        RowReader shadowRows = new RowReader(shadow, getPreviousCatalog());
+        ListedRows listedRows = new ListedRows(replica, migration, directory)) {
+      CorrectionRecipe recipe = ShadowRun.readRecipe(shadow, migration);
+      ShadowRun run = new ShadowRun(migration, recipe, file, queue, clock, directory, stopCheck);
+      List<Part> correctionParts = queue.listCorrectionParts(version);
+      // Without either, no merge can matter before the next run.
+      boolean isFinal = correctionParts.isEmpty() && LateReferences.isEmpty(shadow);
+      boolean needsRun =
+          new CorrectionReview(replica, migration, recipe, listedRows)
+              .reviewCorrections(shadowRows, run, readRows(correctionParts));
+      replica
+          .getDatabase()
+          .runInTransaction(
+              () -> {
+                listedRows.publishList();
+                queue.recordReview(version, isFinal ? Long.MAX_VALUE : mergeCount, needsRun);
+                queue.setUntracedCount(
+                    version, LateEditQueue.Search.LOST, listedRows.getDeferredCaseCount());
+              });
+      return needsRun;
+    }
+  }
+
+  /** Each iteration decodes one part at a time. */
+  private Iterable<Row> readRows(List<Part> parts) {
+    return () ->
+        parts.stream()
+            .flatMap(part -> LateEditQueue.listRows(queue.readPart(part)).stream())
+            .iterator();
+  }
+
+  /** Returns the shadow's file, or a pruned copy if the shadow is new. */
+  private Path prepareShadow() {
+    Path file = shadows.getFile(migration);
+    if (!Files.exists(file)) {
+      throw new UnusableShadowException(file + " is missing");
+    }
+    try (Database shadow = Database.openReadOnly(file)) {
+      long fileGeneration = new LateEditQueue(shadow).findGeneration(version).orElse(0L);
+      if (fileGeneration < generation) {
+        throw new UnusableShadowException(file + " is older than data.db");
+      } else if (fileGeneration > 0) {
+        return file;
+      }
+    }
+    Path copy = ShadowRun.copyFile(file, directory.resolve("copy.db"));
+    Path pruned = directory.resolve("pruned.db");
+    ShadowPruner.pruneCopy(copy, pruned, migration, clock);
+    DatabaseFiles.deleteDatabase(copy);
+    return pruned;
+  }
+
+  private void useAddedLookupRows(ShadowRun run, CorrectionRecipe recipe) {
+    Map<Long, Long> keysByLateKey = new TreeMap<>();
+    try (Database result = Database.open(run.getResultFile(), clock)) {
+      AddedLookupRows rows = new AddedLookupRows(replica, result);
+      recipe
+          .lookupTableIds()
+          .forEach(id -> keysByLateKey.putAll(rows.findKeys(migration.getCatalog().getTable(id))));
+    }
+
+    if (!keysByLateKey.isEmpty()) {
+      run.replaceKeys(keysByLateKey);
+    }
+  }
+
+  private boolean hasRowsOfFirstRun(Database shadow) {
+    Map<Integer, Long> shadowClocks = new AppliedBatches(shadow).getMaxClocks();
+    Map<Integer, Long> firstRunClocks = migration.getResidualEffects().appliedClocks();
+    return new LateEditQueue(shadow).findGeneration(version).isEmpty()
+        && Stream.concat(shadowClocks.keySet().stream(), firstRunClocks.keySet().stream())
+            .allMatch(
+                siteId ->
+                    siteId == Migration.RESIDUAL_SITE_ID
+                        || shadowClocks
+                            .getOrDefault(siteId, 0L)
+                            .equals(firstRunClocks.getOrDefault(siteId, 0L)));
+  }
+
+  private List<Batch> buildCorrection(
+      ShadowRun run,
+      CorrectionRecipe recipe,
+      Database base,
+      List<Part> correctionParts,
+      ListedRows listedRows,
+      BodySpool body) {
+    Path publishedFile = ShadowRun.copyFile(run.getShadowFile(), directory.resolve("published.db"));
+    try (Replica published = ShadowRun.openCopy(publishedFile, clock)) {
+      published
+          .getSchema()
+          .getRunner()
+          .runInTransaction(
+              () -> published.getSchema().getPendingMigrations().runMigrations(List.of(migration)));
+      try (Database uncorrected = Database.openReadOnly(publishedFile);
+          Database shadow = Database.open(run.getShadowFile(), clock);
+          Database expected = Database.open(run.getResultFile(), clock);
+          RowReader baseRows = new RowReader(base, getPreviousCatalog());
+          RowReader shadowRows = new RowReader(shadow, getPreviousCatalog());
+          RowReader uncorrectedRows = new RowReader(uncorrected, migration.getCatalog());
+          RowReader publishedRows = new RowReader(published.getDatabase(), migration.getCatalog());
+          RowReader expectedRows = new RowReader(expected, migration.getCatalog())) {
+        uncorrected.executeScript(
+            "BEGIN; SELECT count(*) FROM sqlite_schema"); // Starts its snapshot.
+        CorrectionInputs inputs =
+            new CorrectionInputs(
+                baseRows,
+                shadowRows,
+                uncorrectedRows,
+                publishedRows,
+                expectedRows,
+                readRows(correctionParts));
+        CorrectionComputation computation =
+            new CorrectionComputation(replica, migration, recipe, inputs, listedRows);
+        ShadowRun.mergeBatches(
+            published,
+            correctionParts.stream()
+                .map(queue::readPart)
+                .flatMap(part -> computation.removeMovedReferences(part).stream()));
+        new LateEditQueue(shadow).setGeneration(version, generation + 1);
+        List<Batch> corrections =
+            computation.computeCorrection(
+                run, generation == 0 && !hasRowsOfFirstRun(base), body, directory);
+        corrections.forEach(
+            batch ->
+                new DropArchive(replica.getSchema())
+                    .addDeletedRows(migration, batch, published.getDatabase()));
+        return corrections;
+      }
+    }
+  }
+
+  /**
+   * The archive has the values that the file dropped or overwrote, so it also gets the late ones.
+   */
+  private void archiveConsumedValues(ShadowRun run) {
+    new DropArchive(replica.getSchema())
+        .addLateValues(migration, consumer -> run.forEachRow(consumer, row -> {}));
+  }
+
+  /**
+   * A crash after the file is replaced leaves a shadow that is ahead of the queue. The next run
+   * then merges the same edits again, and finds the same keys.
+   */
+  private void commitCorrection(
+      List<Batch> correction, ListedRows listedRows, Path shadowFile, List<Part> parts) {
+    shadows.finishFile(shadowFile);
+    Database database = replica.getDatabase();
+    database.runInTransaction(
+        () -> {
+          if (!queue.findGeneration(version).equals(Optional.of(generation))) {
+            throw new SynclineException(
+                "another process has changed the shadow replica of " + migration);
+          }
+          listedRows.publishList();
+          queue.finishParts(parts);
+          queue.setGeneration(version, generation + 1);
+          queue.setUntracedCount(
+              version, LateEditQueue.Search.WITHHELD, listedRows.getDeferredCaseCount());
+          queue.recordSentCorrection(correction);
+          for (Batch batch : correction) {
+            new UnverifiedBatches(database)
+                .releaseBatch(
+                    batch,
+                    new UnverifiedBatches.Sender(replica.getSiteId(), replica.getSchema(), clock));
+          }
+          shadows.replaceFile(shadowFile, migration);
+        });
+  }
+
+  private Catalog getPreviousCatalog() {
+    return replica.getSchema().findMigration(version - 1).orElseThrow().getCatalog();
+  }
+}

@@ -1,0 +1,251 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.LateEditQueue.Part;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.ShadowFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Corrects, at headquarters, the late edits of the migrations whose statements read other rows.
+ *
+ * <p>Once it has processed them, every site shows what plain SQLite gives for the edits of older
+ * versions, then the file, then the values written on the new schema. It lists each exception as
+ * {@code missed_migration}.
+ *
+ * <p>A correction is a batch that wins over the late edits ({@link CorrectionBuilder}) and yields
+ * to the writes on the new schema ({@link CorrectionGuard}). It travels in an envelope of
+ * headquarters.
+ */
+public final class Corrector {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Corrector.class);
+  private static final int PARTS_PER_TRANSACTION = 16;
+
+  /** Bounds one call, because new edits can make every review ask for another run. */
+  private static final int MAX_REVIEW_COUNT = 3;
+
+  /** A run keeps the late writes of consumed columns on the heap. */
+  private static final long MAX_RUN_ROW_COUNT = 500_000;
+
+  private final Replica replica;
+  private final Database database;
+  private final ReplicaSchema schema;
+  private final Clock clock;
+  private final LateEditQueue queue;
+  private final ShadowFiles shadows;
+
+  public Corrector(Replica replica) {
+    this.replica = replica;
+    database = replica.getDatabase();
+    schema = replica.getSchema();
+    clock = schema.getClock();
+    queue = new LateEditQueue(database);
+    shadows = new ShadowFiles(schema);
+  }
+
+  /** Returns whether {@link #correctLateEdits} has work. */
+  public boolean isDue() {
+    return isRunDue() || queue.listVersions().stream().anyMatch(queue::needsReview);
+  }
+
+  /** Like {@link #isDue}, without the reviews that every merge at headquarters makes due. */
+  public boolean isRunDue() {
+    return queue.listVersions().stream()
+            .anyMatch(version -> isRunDue(version) || queue.hasUnfinishedSearch(version))
+        || !listLostVersions().isEmpty();
+  }
+
+  /** Returns the versions whose shadow was never closed, and of which the replica knows nothing. */
+  private List<Integer> listLostVersions() {
+    long nowMillis = clock.getEpochMillis();
+    return IntStream.iterate(
+            schema.getVersion(),
+            version ->
+                version > 0
+                    && getMigration(version).getHeader().createdAtMillis()
+                        > nowMillis - Migration.CORRECTION_PERIOD.toMillis(),
+            version -> version - 1)
+        .filter(
+            version ->
+                getMigration(version).isCorrectedAt(nowMillis)
+                    && queue.findGeneration(version).isEmpty()
+                    && !queue.hasClosing(version))
+        .boxed()
+        .toList();
+  }
+
+  private boolean isRunDue(int version) {
+    Optional<Long> generation = queue.findGeneration(version);
+    return version <= schema.getVersion()
+        && (queue.hasWaitingParts(version)
+            || (generation.isPresent()
+                && (queue.needsRun(version)
+                    || !getMigration(version).isCorrectedAt(clock.getEpochMillis()))));
+  }
+
+  /**
+   * Processes the edits that are queued now, oldest migration first. Call it only while the clock
+   * is checked, and after the log is merged: a restored headquarters would otherwise undo
+   * corrections until it has regained their late edits.
+   *
+   * @param scratchDirectory on the replica's file system; the caller deletes it afterwards
+   * @param stopCheck runs between the long steps, and throws to cancel
+   * @return whether a search for late edits to list needs another call
+   */
+  public boolean correctLateEdits(Path scratchDirectory, Runnable stopCheck) {
+    for (int version : listLostVersions()) {
+      queue.recordClosing(
+          version,
+          "headquarters' data.db was replaced; those that it received before may be uncorrected and unlisted",
+          clock.getEpochMillis());
+    }
+    long listedCount = new DroppedValues(database).getValueCount();
+    long lastPartId = queue.getLastPartId();
+    int firstVersion = queue.listVersions().stream().findFirst().orElse(Integer.MAX_VALUE);
+    for (int version = firstVersion; version <= schema.getVersion(); version++) {
+      Migration migration = getMigration(version);
+      // Each run needs every correction of its own and of earlier versions.
+      if (database.queryLong(
+              "SELECT 1 FROM _syncline_held WHERE site_id = ?", migration.getCorrectionSiteId())
+          != 0) {
+        return false;
+      }
+      for (boolean hasWork = isRunDue(version) || queue.needsReview(version);
+          hasWork;
+          hasWork = !queue.listLateParts(version, lastPartId).isEmpty()) {
+        if (!processVersion(
+            migration,
+            limitParts(queue.listLateParts(version, lastPartId)),
+            scratchDirectory,
+            stopCheck)) {
+          return false;
+        }
+      }
+    }
+    // A listed write can be an earlier version's correction, whose review finds its authors.
+    for (int version = schema.getVersion() - 1;
+        version >= firstVersion && new DroppedValues(database).getValueCount() != listedCount;
+        version--) {
+      if (queue.findGeneration(version).isPresent()
+          && !processVersion(getMigration(version), List.of(), scratchDirectory, stopCheck)) {
+        return false;
+      }
+    }
+    return queue.listVersions().stream().anyMatch(queue::hasUnfinishedSearch);
+  }
+
+  /** Returns false if the correction is sealed but could not be applied. */
+  private boolean processVersion(
+      Migration migration, List<Part> parts, Path directory, Runnable stopCheck) {
+    int version = migration.getVersion();
+    Optional<Long> generation = queue.findGeneration(version);
+    if (generation.isPresent() && migration.isCorrectedAt(clock.getEpochMillis())) {
+      try {
+        CorrectionRun run =
+            new CorrectionRun(replica, migration, generation.get(), directory, stopCheck);
+        boolean isApplied = !isRunDue(version) || run.correctParts(parts);
+        for (int index = 0;
+            isApplied && index < MAX_REVIEW_COUNT && run.reviewCorrections();
+            index++) {
+          isApplied = run.correctParts(List.of());
+        }
+        return isApplied;
+      } catch (SynclineException e) {
+        String reason = findPermanentReason(e).orElseThrow(() -> e);
+        LOGGER.warn("the late edits of {} are no longer corrected, because {}", migration, reason);
+        database.runInTransaction(
+            () -> queue.closeShadowEarly(version, reason, clock.getEpochMillis()));
+      }
+    }
+    listUncorrectedParts(migration, parts, directory);
+    return true;
+  }
+
+  /** Returns empty for a failure that a later attempt may not have, such as a full disk. */
+  private Optional<String> findPermanentReason(SynclineException failure) {
+    if (failure instanceof StorageException error
+        && (error.isCorrupt() || error.isStatementError())
+        && !error.isCorruptionOf(database.getFile())) {
+      return Optional.of("its shadow replica fails: " + error.getMessage());
+    }
+    return failure instanceof UnusableShadowException
+        ? Optional.ofNullable(failure.getMessage())
+        : Optional.empty();
+  }
+
+  private void listUncorrectedParts(Migration migration, List<Part> parts, Path directory) {
+    deleteFiles(directory, file -> true);
+    database.runInTransaction(
+        () -> {
+          if (queue.hasUnfinishedSearch(migration.getVersion())) {
+            queue.closeShadowEarly(
+                migration.getVersion(),
+                "their correction period has ended; some whose corrections did not take effect are unlisted",
+                clock.getEpochMillis());
+          }
+          queue.closeShadow(migration.getVersion());
+          // A pending migration can be writing its shadow.
+          if (schema.getVersion() == schema.getLatestVersion()) {
+            List<Path> openFiles =
+                queue.listVersions().stream()
+                    .filter(version -> queue.findGeneration(version).isPresent())
+                    .map(version -> shadows.getFile(getMigration(version)))
+                    .toList();
+            deleteFiles(shadows.getDirectory(), file -> !openFiles.contains(file));
+          }
+        });
+    for (int index = 0; index < parts.size(); index += PARTS_PER_TRANSACTION) {
+      List<Part> group =
+          parts.subList(index, Math.min(parts.size(), index + PARTS_PER_TRANSACTION));
+      try (ListedRows listedRows = new ListedRows(replica, migration, directory)) {
+        group.forEach(
+            part ->
+                LateEditQueue.listRows(queue.readPart(part))
+                    .forEach(listedRows::addUncorrectedRow));
+        database.runInTransaction(
+            () -> {
+              listedRows.publishList();
+              queue.finishParts(group);
+            });
+      }
+    }
+  }
+
+  private static List<Part> limitParts(List<Part> parts) {
+    int partCount = 0;
+    for (long rowCount = 0; partCount < parts.size() && rowCount < MAX_RUN_ROW_COUNT; partCount++) {
+      rowCount += parts.get(partCount).rowCount();
+    }
+    return parts.subList(0, partCount);
+  }
+
+  private Migration getMigration(int version) {
+    return schema.findMigration(version).orElseThrow();
+  }
+
+  static void deleteFiles(Path directory, Predicate<Path> filter) {
+    try (Stream<Path> files = Files.list(Files.createDirectories(directory))) {
+      files.filter(filter).forEach(DatabaseFiles::deleteDatabase);
+    } catch (IOException e) {
+      throw new SynclineException(Text.format("cannot list %s: %s", directory, e), e);
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.migration.Migration;
+import io.syncline.core.row.Cell;
+import io.syncline.core.schema.Catalog;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.LateEditQueue.Row;
+import io.syncline.storage.batch.MissedEditStore;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.sqlite.Metadata;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Collects in a scratch database the late writes to list as {@code missed_migration}. */
+final class ListedRows implements AutoCloseable {
+  private final Replica replica;
+  private final Migration migration;
+  private final Database list;
+  private final MissedEditStore missedEdits;
+  private final Set<Long> caseHashes = new HashSet<>();
+  private final List<Object[]> conflictKeys = new ArrayList<>();
+  private int deferredCaseCount;
+
+  ListedRows(Replica replica, Migration migration, Path directory) {
+    this.replica = replica;
+    this.migration = migration;
+    list = Database.createWithRollbackJournal(directory.resolve("list.db"));
+    list.executeScript("BEGIN"); // Only this connection reads it.
+    Metadata.createTables(list);
+    DroppedValues.createTables(list);
+    missedEdits = new MissedEditStore(list, replica.getSiteId(), replica.getSchema().getClock());
+  }
+
+  /** Adds a late row that the file has not seen. */
+  void addUncorrectedRow(Row row) {
+    missedEdits.listUncorrectedRow(migration, row);
+  }
+
+  void addWrites(Row row) {
+    missedEdits.listWrites(migration, row);
+  }
+
+  /** Adds the late edits of a shadow that was never corrected. */
+  void addShadowEdits(Database shadow, Catalog catalog) {
+    missedEdits.listShadowEdits(shadow, catalog, migration);
+  }
+
+  /**
+   * Records a case of {@code row} as examined. Returns false if it was before, so that it is listed
+   * once.
+   */
+  boolean addCase(RowId row, String description) {
+    return !hasCase(row, description) && caseHashes.add(row.computeHash(description));
+  }
+
+  /** Returns whether an earlier run has examined the case. */
+  boolean hasCase(RowId row, String description) {
+    return new LateEditQueue(replica.getDatabase())
+        .isExamined(migration.getVersion(), row.computeHash(description));
+  }
+
+  /** Undoes {@link #addCase}, so that the next run examines the case again. */
+  void deferCase(RowId row, String description) {
+    caseHashes.remove(row.computeHash(description));
+    deferredCaseCount++;
+  }
+
+  int getDeferredCaseCount() {
+    return deferredCaseCount;
+  }
+
+  /** Makes {@link #publishList} remove the conflict of a correction's {@code cell}. */
+  void removeConflict(RowId row, Cell cell) {
+    conflictKeys.add(
+        new Object[] {
+          row.tableId(), row.key().getBytes(), cell.columnId(), cell.timestamp().clock()
+        });
+  }
+
+  /** Lists the writes at headquarters and sends them to their authors. Needs a transaction. */
+  void publishList() {
+    Database database = replica.getDatabase();
+    caseHashes.forEach(
+        hash -> new LateEditQueue(database).recordExamined(migration.getVersion(), hash));
+    conflictKeys.forEach(
+        key ->
+            database.execute(
+                "DELETE FROM _syncline_conflict WHERE (table_id, row_key, column_id, clock) = (?, ?, ?, ?)",
+                key));
+    ReplicaSchema schema = replica.getSchema();
+    new MissedEditStore(replica.getDatabase(), replica.getSiteId(), schema.getClock())
+        .publishList(list, schema.findMigration(schema.getVersion()).orElseThrow());
+  }
+
+  @Override
+  public void close() {
+    list.close();
+  }
+}

@@ -1,0 +1,247 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.migration.CorrectionRecipe;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.LateEditQueue.Row;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from headquarters' replica what applications have written on the version of a migration or
+ * a later one. Use it inside one snapshot of that replica.
+ */
+final class NewSchemaWrites implements AutoCloseable {
+  private final Migration migration;
+  private final RowReader live;
+  private final RowReader shadow;
+  private final Map<Integer, LiveTable> tables = new HashMap<>();
+  private final List<ForeignKey> foreignKeys;
+  private final Map<Integer, List<DuplicateQuery>> duplicateQueries = new HashMap<>();
+
+  /** A row whose {@code foreignKey} was written on the new schema. */
+  record Reference(ForeignKey foreignKey, RowId child) {}
+
+  NewSchemaWrites(Migration migration, CorrectionRecipe recipe, RowReader live, RowReader shadow) {
+    this.migration = migration;
+    this.live = live;
+    this.shadow = shadow;
+    foreignKeys = ForeignKey.readAll(live.getDatabase(), live.getCatalog(), this::getTable);
+    for (CorrectionRecipe.Assignment assignment : recipe.assignments()) {
+      Table child = live.getCatalog().getTable(assignment.tableId());
+      for (Column column : child.isDropped() ? List.<Column>of() : child.getLiveColumns()) {
+        if (getTable(child.getId()).readsColumn(column.id(), assignment.columnId())) {
+          addLookupKeys(child, column, recipe.lookupTableIds());
+        }
+      }
+    }
+  }
+
+  private void addLookupKeys(Table child, Column column, List<Integer> lookupTableIds) {
+    LiveTable.Columns columns = getTable(child.getId()).resolveColumns(List.of(column.name()));
+    if (listForeignKeys(child.getId()).stream().noneMatch(key -> key.columns().equals(columns))) {
+      lookupTableIds.forEach(
+          id ->
+              foreignKeys.add(
+                  new ForeignKey(child, columns, live.getCatalog().getTable(id), false, false)));
+    }
+  }
+
+  private LiveTable getTable(int tableId) {
+    return tables.computeIfAbsent(
+        tableId, id -> new LiveTable(live.getDatabase(), live.getCatalog().getTable(id)));
+  }
+
+  /**
+   * Returns what {@code columns} show once corrections have given {@code row} the {@code values} of
+   * the migration's version.
+   */
+  Map<Integer, Value> computeShownValues(
+      RowId row, LiveTable.Columns columns, Map<Integer, Value> values) {
+    if (values.isEmpty()) {
+      return values;
+    }
+    LiveTable table = getTable(row.tableId());
+    RowState stored = live.readRow(row);
+    return table.computeValues(
+        columns,
+        values,
+        stored.withCells(
+            stored.cells().stream()
+                .filter(
+                    cell ->
+                        columns.inputIds().contains(cell.columnId())
+                            && overridesCorrection(row, cell))
+                .toList()));
+  }
+
+  private boolean overridesCorrection(RowId row, Cell cell) {
+    Column column = live.getCatalog().getTable(row.tableId()).getColumn(cell.columnId());
+    return column.addedVersion() > migration.getVersion()
+        ? column.derivation() == null || cell.timestamp().clock() != 0
+        : containsCell(row, cell);
+  }
+
+  /**
+   * Returns whether writes have replaced {@code columnId} in each of {@code columns} that reads it.
+   */
+  boolean isOverwritten(RowId row, int columnId, LiveTable.Columns columns) {
+    LiveTable table = getTable(row.tableId());
+    return isWritten(row, id -> id == columnId)
+        || table.getTable().getLiveColumns().stream()
+            .filter(
+                column ->
+                    columns.inputIds().contains(column.id())
+                        && table.readsColumn(column.id(), columnId))
+            .allMatch(column -> isWritten(row, id -> id == column.id()));
+  }
+
+  List<ForeignKey> listForeignKeys(int childTableId) {
+    return foreignKeys.stream().filter(key -> key.child().getId() == childTableId).toList();
+  }
+
+  List<DuplicateQuery> listDuplicateQueries(int tableId) {
+    Table table = live.getCatalog().getTable(tableId);
+    return duplicateQueries.computeIfAbsent(
+        tableId,
+        id ->
+            table.isDropped()
+                ? List.of()
+                : DuplicateQuery.readAll(live.getDatabase(), getTable(id)));
+  }
+
+  boolean isDeleted(RowId row) {
+    return !live.containsRow(row) && containsWrite(row, live.readClock(row).deleteTime());
+  }
+
+  /** Such a DELETE wins over an UPDATE on any version, without a correction. */
+  boolean hasLateDelete(RowId row) {
+    Timestamp time = shadow.containsRow(row) ? null : shadow.readClock(row).deleteTime();
+    return time != null
+        && !Migration.isReservedSiteId(time.siteId())
+        && migration.getResidualEffects().isLate(time.siteId(), time.clock());
+  }
+
+  boolean isInsertedBefore(RowId row, long clock) {
+    Timestamp time = live.containsRow(row) ? live.readClock(row).insertTime() : null;
+    return time != null && time.clock() < clock && containsWrite(row, time);
+  }
+
+  /** Returns whether {@code row}, visible or not, was inserted or has a write of such a column. */
+  boolean isWritten(RowId row, IntPredicate columnFilter) {
+    RowState clock = live.readClock(row);
+    return containsWrite(row, clock.insertTime())
+        || clock.cells().stream()
+            .anyMatch(cell -> columnFilter.test(cell.columnId()) && containsCell(row, cell));
+  }
+
+  boolean isWritten(RowId row, LiveTable.Columns columns) {
+    return isWritten(row, columns.inputIds()::contains);
+  }
+
+  /** Also matches the cell with which a correction has moved a reference to another key. */
+  boolean containsCell(RowId row, Cell cell) {
+    Timestamp time = cell.timestamp();
+    return containsWrite(
+        row,
+        time.siteId() == migration.getCorrectionSiteId()
+                && cell.replacedTime().clock() == time.clock()
+            ? cell.replacedTime()
+            : time);
+  }
+
+  /** Returns, in key order, the other rows that duplicate {@code row} if it gets {@code values}. */
+  Stream<RowId> streamDuplicates(DuplicateQuery query, RowId row, Map<Integer, Value> values) {
+    return query
+        .listRows(live.getDatabase(), computeShownValues(row, query.columns(), values))
+        .stream()
+        .filter(other -> !other.equals(row))
+        .sorted(Comparator.comparing(RowId::key));
+  }
+
+  Map<RowId, List<Reference>> findReferences(Set<RowId> parents) {
+    Map<RowId, List<Reference>> references = new HashMap<>();
+    for (ForeignKey key : foreignKeys) {
+      key.forEachChild(
+          live.getDatabase(),
+          parents,
+          (parent, child) -> {
+            if (isWritten(child, key.columns())) {
+              references
+                  .computeIfAbsent(parent, row -> new ArrayList<>())
+                  .add(new Reference(key, child));
+            }
+          });
+    }
+    return references;
+  }
+
+  /**
+   * Returns the edit that gives {@code reference} the parent {@code target}. It directly follows
+   * the write that it replaces, so it wins over no other. Empty if a correction cannot write the
+   * column.
+   */
+  Optional<Row> moveReference(Reference reference, RowId target) {
+    RowId child = reference.child;
+    List<Integer> columnIds = reference.foreignKey.columns().ids();
+    Table table = migration.getCatalog().findTable(child.tableId());
+    Cell write = live.readClock(child).findCell(columnIds.get(0));
+    if (table == null
+        || write == null
+        || columnIds.size() > 1
+        || Migration.isReservedSiteId(write.timestamp().siteId())) {
+      return Optional.empty();
+    }
+    Column column = table.findColumn(write.columnId());
+    Value key = KeyVersions.toStoredValues(reference.foreignKey.parent(), target.key()).get(0);
+    if (column == null
+        || table.getKeyColumns().contains(column)
+        || !column.affinity().isStoredUnchanged(key.getStorageClass())
+        || KeyVersions.findRequiredVersion(reference.foreignKey.child(), child.key())
+            > migration.getVersion()) {
+      return Optional.empty();
+    }
+    Timestamp time = new Timestamp(write.timestamp().clock(), migration.getCorrectionSiteId());
+    return Optional.of(
+        new Row(
+            table.getId(),
+            RowState.ofUpdate(
+                child.key(), List.of(new Cell(column.id(), time, key, write.timestamp())))));
+  }
+
+  @Override
+  public void close() {
+    tables.values().forEach(LiveTable::close);
+  }
+
+  /** A restored site returns to an older version, which only the shadow shows. */
+  private boolean containsWrite(RowId row, @Nullable Timestamp time) {
+    if (time == null
+        || time.siteId() == 0
+        || Migration.isReservedSiteId(time.siteId())
+        || time.clock() <= migration.getResidualEffects().clock()
+        || new LateEditQueue(live.getDatabase()).findVersion(time).orElse(Integer.MAX_VALUE)
+            < migration.getVersion()) {
+      return false;
+    }
+    RowState older = shadow.readClock(row);
+    return !time.equals(older.insertTime())
+        && !time.equals(older.deleteTime())
+        && older.cells().stream().noneMatch(cell -> cell.timestamp().equals(time));
+  }
+}

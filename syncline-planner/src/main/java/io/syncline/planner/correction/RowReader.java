@@ -1,0 +1,118 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.KeyVersions;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.TableRows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads single rows of one database, in any order. A table that its catalog lacks has no rows. */
+final class RowReader implements AutoCloseable {
+  private final Database database;
+  private final Catalog catalog;
+  private final RowClocks clocks;
+  private final Map<Table, TableRows> rowsByTable = new HashMap<>();
+
+  RowReader(Database database, Catalog catalog) {
+    this.database = database;
+    this.catalog = catalog;
+    clocks = new RowClocks(database);
+  }
+
+  Database getDatabase() {
+    return database;
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  boolean containsRow(RowId row) {
+    Table table = findTable(row);
+    return table != null && getRows(table).containsRow(row.key());
+  }
+
+  /** Returns the row's timestamps; none if it was never edited. */
+  RowState readClock(RowId row) {
+    Table table = findTable(row);
+    RowState clock = table == null ? null : clocks.findClock(table, row.key());
+    return clock != null ? clock : RowState.ofUpdate(row.key(), List.of());
+  }
+
+  /** Returns the row's timestamps with its values. */
+  RowState readRow(RowId row) {
+    Table table = findTable(row);
+    return table == null ? readClock(row) : getRows(table).loadValues(row.key(), readClock(row));
+  }
+
+  /** Returns the stored values, with those of the key, by column id; none if the row is absent. */
+  Map<Integer, Value> readValues(RowId row) {
+    Map<Integer, Value> valuesById = new TreeMap<>();
+    Table table = findTable(row);
+    List<Value> cellValues = table == null ? null : getRows(table).findValues(row.key());
+    if (table != null && cellValues != null) {
+      putValues(table.getKeyColumns(), KeyVersions.toStoredValues(table, row.key()), valuesById);
+      putValues(table.getCellColumns(), cellValues, valuesById);
+    }
+    return valuesById;
+  }
+
+  /**
+   * Returns the edit at {@code time} after which {@link #readValues} gives {@code values}; empty if
+   * it does already.
+   */
+  Optional<RowState> findDifference(RowId row, Map<Integer, Value> values, Timestamp time) {
+    Map<Integer, Value> stored = readValues(row);
+    if (stored.equals(values)) {
+      return Optional.empty();
+    } else if (values.isEmpty()) {
+      return Optional.of(RowState.ofDelete(row.key(), time));
+    }
+    List<Cell> cells =
+        catalog.getTable(row.tableId()).getCellColumns().stream()
+            .map(
+                column ->
+                    new Cell(
+                        column.id(), time, values.getOrDefault(column.id(), column.defaultValue())))
+            .filter(cell -> !cell.requireValue().equals(stored.get(cell.columnId())))
+            .toList();
+    return Optional.of(new RowState(row.key(), stored.isEmpty() ? time : null, null, cells));
+  }
+
+  static void putValues(List<Column> columns, List<Value> values, Map<Integer, Value> valuesById) {
+    for (int index = 0; index < columns.size(); index++) {
+      valuesById.put(columns.get(index).id(), values.get(index));
+    }
+  }
+
+  /** Returns null also if the key has a column that a later version has added. */
+  private @Nullable Table findTable(RowId row) {
+    Table table = catalog.findTable(row.tableId());
+    return table == null
+            || table.isDropped()
+            || row.key().getValues().size() > table.getKeyColumns().size()
+        ? null
+        : table;
+  }
+
+  private TableRows getRows(Table table) {
+    return rowsByTable.computeIfAbsent(table, unused -> new TableRows(database, table));
+  }
+
+  @Override
+  public void close() {
+    rowsByTable.values().forEach(TableRows::close);
+  }
+}

@@ -1,0 +1,312 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchBuilder;
+import io.syncline.core.batch.ChainHead;
+import io.syncline.core.migration.CorrectionRecipe;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.planner.plan.MigrationPlan;
+import io.syncline.planner.publish.PlainScriptRun;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.BodySpool;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.LateEditQueue.Part;
+import io.syncline.storage.batch.LateEditQueue.Row;
+import io.syncline.storage.merge.StorageExecutors;
+import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.migration.ResidualBlocks;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges late edits into a copy of a shadow, and runs the migration's file on the result. If the
+ * file fails, bisection finds the edits that cause it, and the copy omits them.
+ */
+final class ShadowRun {
+  /** Beyond this number of runs, a range that fails is rejected whole. */
+  private static final int MAX_RUN_COUNT = 2_000;
+
+  private static final long MAX_MERGED_BYTES = 16 << 20;
+
+  private final Migration migration;
+  private final CorrectionRecipe recipe;
+  private final LateEditQueue queue;
+  private final Clock clock;
+  private final Path directory;
+  private final Runnable stopCheck;
+  private final long lastPartId;
+
+  /** By the index of its first row among the rows of all parts. */
+  private final NavigableMap<Long, Part> partsByRowIndex = new TreeMap<>();
+
+  private final List<RowRange> rejectedRanges = new ArrayList<>();
+  private Path shadowFile;
+  private @Nullable Path resultFile;
+  private String failure = "";
+  private long rowCount;
+  private int runCount;
+
+  private record RowRange(long start, long end) {}
+
+  /**
+   * Reads {@code shadowFile}, and writes only to {@code directory}. {@code stopCheck} can throw.
+   */
+  ShadowRun(
+      Migration migration,
+      CorrectionRecipe recipe,
+      Path shadowFile,
+      LateEditQueue queue,
+      Clock clock,
+      Path directory,
+      Runnable stopCheck) {
+    this.migration = migration;
+    this.recipe = recipe;
+    this.shadowFile = shadowFile;
+    this.queue = queue;
+    this.clock = clock;
+    this.directory = directory;
+    this.stopCheck = stopCheck;
+    lastPartId = queue.getLastPartId();
+  }
+
+  static Replica openCopy(Path file, Clock clock) {
+    Replica replica =
+        Replica.open(file, clock)
+            .setExecutors(StorageExecutors.DIRECT)
+            .setWriterMode(WriterMode.SQL);
+    replica.getDatabase().executeScript("PRAGMA synchronous = OFF");
+    return replica;
+  }
+
+  static Path copyFile(Path file, Path target) {
+    try (Database source = Database.openReadOnly(file)) {
+      DatabaseFiles.copyPages(source, target);
+    }
+    return target;
+  }
+
+  /** A shadow has not applied {@code migration}, so it still has the blocks. */
+  static CorrectionRecipe readRecipe(Database shadow, Migration migration) {
+    if (migration.getResidualEffects().recipeBlockHashes().stream()
+        .anyMatch(hash -> new ResidualBlocks(shadow).findBlock(migration, hash).isEmpty())) {
+      throw new UnusableShadowException("headquarters no longer has the text of its file");
+    }
+    return CorrectionRecipe.decode(
+        migration, hash -> new ResidualBlocks(shadow).findBlock(migration, hash));
+  }
+
+  /** Merges {@code batches}, which have no predecessors, in groups that fit the heap. */
+  static void mergeBatches(Replica replica, Stream<Batch> batches) {
+    List<Batch> group = new ArrayList<>();
+    long byteCount = 0;
+    for (Iterator<Batch> iterator = batches.iterator(); iterator.hasNext(); ) {
+      Batch batch = iterator.next();
+      group.add(batch);
+      byteCount += batch.header().decodedByteCount();
+      if (byteCount >= MAX_MERGED_BYTES || !iterator.hasNext()) {
+        replica
+            .getSchema()
+            .getRunner()
+            .runInTransaction(
+                () -> {
+                  replica.getDatabase().executeScript("PRAGMA ignore_check_constraints = ON");
+                  if (replica.mergeResidualBatches(group).getHeldEditCount() > 0) {
+                    throw new UnusableShadowException(
+                        "its shadow replica lacks collected row clocks");
+                  }
+                });
+        group.clear();
+        byteCount = 0;
+      }
+    }
+  }
+
+  /** Processes {@code parts}, or throws {@link UnusableShadowException}. Call it once. */
+  void runFile(List<Part> parts) {
+    for (Part part : parts) {
+      partsByRowIndex.put(rowCount, part);
+      rowCount += part.rowCount();
+    }
+    RowRange allRows = new RowRange(0, rowCount);
+    if (tryRows(allRows)) {
+      return;
+    }
+    if (rowCount == 0 || !tryRows(new RowRange(0, 0))) {
+      throw new UnusableShadowException(failure);
+    }
+    bisectRows(allRows);
+    // A row can have failed only because its parent followed it.
+    rejectedRanges.removeIf(range -> runCount < MAX_RUN_COUNT && tryRows(range));
+  }
+
+  /**
+   * Runs the file again with other keys for the rows that have the late keys in {@code
+   * keysByLateKey}.
+   */
+  void replaceKeys(Map<Long, Long> keysByLateKey) {
+    try (Database shadow = Database.open(shadowFile, clock)) {
+      shadow.runInTransaction(() -> keysByLateKey.forEach(new StoredKeys(shadow)::replaceKey));
+    }
+    if (!tryRows(new RowRange(0, 0))) {
+      throw new UnusableShadowException(failure);
+    }
+  }
+
+  /**
+   * Runs the file on a disposable copy of the shadow, after the edits that {@code edits} passes to
+   * its argument. Calls {@code resultConsumer} unless the file fails.
+   */
+  void runExperiment(Consumer<Consumer<Row>> edits, Consumer<RowReader> resultConsumer) {
+    stopCheck.run();
+    Path shadow = copyFile(shadowFile, directory.resolve("experiment.db"));
+    Path result = directory.resolve("experiment-result.db");
+    try (Replica replica = openCopy(shadow, clock);
+        BodySpool body = new BodySpool(directory)) {
+      int version = migration.getVersion() - 1;
+      BatchBuilder builder = new BatchBuilder(migration.getCatalog(), version, body::appendBytes);
+      edits.accept(edit -> builder.addEdit(edit.tableId(), edit.state()));
+      if (builder.getEditCount() > 0) {
+        mergeBatches(
+            replica,
+            Stream.of(
+                builder.buildBatch(
+                    migration.getCorrectionSiteId(),
+                    ChainHead.EMPTY,
+                    replica.getSchema().getSchemaHash(version),
+                    () -> body.openRange(0))));
+      }
+      if (tryFile(replica, result)) {
+        try (Database database = Database.open(result, clock);
+            RowReader rows = new RowReader(database, migration.getCatalog())) {
+          resultConsumer.accept(rows);
+        }
+      }
+    }
+    DatabaseFiles.deleteDatabase(shadow);
+    DatabaseFiles.deleteDatabase(result);
+  }
+
+  /** Returns whether late edits of any version were queued since this run was created. */
+  boolean hasNewParts() {
+    return queue.getLastPartId() != lastPartId;
+  }
+
+  /** Returns the shadow with the accepted edits. */
+  Path getShadowFile() {
+    return shadowFile;
+  }
+
+  /** Returns the plain database that the file has made of {@link #getShadowFile}. */
+  Path getResultFile() {
+    return Objects.requireNonNull(resultFile);
+  }
+
+  void forEachRow(Consumer<Row> acceptedRowConsumer, Consumer<Row> rejectedRowConsumer) {
+    partsByRowIndex.forEach(
+        (firstIndex, part) -> {
+          long index = firstIndex;
+          for (Row row : LateEditQueue.listRows(queue.readPart(part))) {
+            (isRejected(index++) ? rejectedRowConsumer : acceptedRowConsumer).accept(row);
+          }
+        });
+  }
+
+  private boolean isRejected(long rowIndex) {
+    return rejectedRanges.stream()
+        .anyMatch(range -> range.start <= rowIndex && rowIndex < range.end);
+  }
+
+  private void bisectRows(RowRange failedRows) {
+    if (failedRows.end - failedRows.start == 1 || runCount >= MAX_RUN_COUNT) {
+      rejectedRanges.add(failedRows);
+      return;
+    }
+    long middle = (failedRows.start + failedRows.end) / 2;
+    for (RowRange half :
+        List.of(new RowRange(failedRows.start, middle), new RowRange(middle, failedRows.end))) {
+      if (!tryRows(half)) {
+        bisectRows(half);
+      }
+    }
+  }
+
+  /** Accepts {@code range} if the file succeeds with it and the rows that are accepted so far. */
+  private boolean tryRows(RowRange range) {
+    stopCheck.run();
+    runCount++;
+    Path shadow = copyFile(shadowFile, directory.resolve("shadow-" + runCount + ".db"));
+    Path result = directory.resolve("result-" + runCount + ".db");
+    boolean hasSucceeded;
+    try (Replica replica = openCopy(shadow, clock)) {
+      mergeBatches(replica, streamBatches(range));
+      hasSucceeded = tryFile(replica, result);
+    }
+    if (!hasSucceeded) {
+      DatabaseFiles.deleteDatabase(shadow);
+      DatabaseFiles.deleteDatabase(result);
+      return false;
+    }
+    if (resultFile != null) {
+      DatabaseFiles.deleteDatabase(shadowFile);
+      DatabaseFiles.deleteDatabase(resultFile);
+    }
+    shadowFile = shadow;
+    resultFile = result;
+    return true;
+  }
+
+  private boolean tryFile(Replica shadow, Path result) {
+    MigrationPlan.DataScript script =
+        new MigrationPlan.DataScript(
+            recipe.sql(),
+            recipe.writtenTableIds().stream().map(migration.getCatalog()::getTable).toList(),
+            migration.getResidualEffects().tables().stream()
+                .collect(
+                    Collectors.toMap(
+                        ResidualEffects.TableUse::tableId, ResidualEffects.TableUse::columnIds)),
+            null);
+    try (PlainScriptRun run =
+        PlainScriptRun.prepareRun(shadow.getSchema(), script, migration, result)) {
+      run.makeRepeatable(recipe.seed(), new StoredKeys(shadow.getDatabase()));
+      shadow.getDatabase().runInTransaction(run::runAgain);
+      return true;
+    } catch (StorageException e) {
+      throw e; // The run reports the failure of a statement with another type.
+    } catch (SynclineException e) {
+      failure = String.valueOf(e.getMessage());
+      return false;
+    }
+  }
+
+  private Stream<Batch> streamBatches(RowRange range) {
+    long firstIndex = Objects.requireNonNullElse(partsByRowIndex.floorKey(range.start), 0L);
+    return partsByRowIndex.subMap(firstIndex, range.end).entrySet().stream()
+        .map(
+            entry -> {
+              Part part = entry.getValue();
+              Batch batch = queue.readPart(part);
+              int start = (int) Math.max(0, range.start - entry.getKey());
+              int end = (int) Math.min(part.rowCount(), range.end - entry.getKey());
+              return end - start == part.rowCount()
+                  ? batch
+                  : LateEditQueue.encodeRows(
+                      LateEditQueue.listRows(batch).subList(start, end), batch.header(), migration);
+            });
+  }
+}

@@ -1,0 +1,98 @@
+package io.syncline.planner.plan;
+
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.MigrationStep;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.util.Text;
+import io.syncline.storage.schema.Diagnostics;
+import java.util.List;
+
+/**
+ * Decides which versions a file may name in {@code PRAGMA syncline_compatible_from}. Every
+ * migration after such a version only adds objects. After any other, an old application's writes
+ * would carry the new version, and so escape its transforms and corrections.
+ */
+final class CompatibilityRules {
+  private Catalog previous = Catalog.EMPTY;
+
+  /** The last version that does more than add objects. */
+  private int oldestVersion;
+
+  /** Call for each migration in order, with the result of {@link #findOldestVersion}. */
+  void addMigration(Migration migration, int oldestCompatibleVersion) {
+    oldestVersion = oldestCompatibleVersion == 0 ? migration.getVersion() : oldestCompatibleVersion;
+    previous = migration.getCatalog();
+  }
+
+  /**
+   * Checks the pragma's {@code version}, if not 0, against the result of {@link
+   * #findOldestVersion}.
+   */
+  void checkPragma(
+      int version, int oldestCompatibleVersion, boolean isSupported, Diagnostics diagnostics) {
+    if (version == 0) {
+      return;
+    }
+    diagnostics.setLocation("PRAGMA syncline_compatible_from");
+    if (!isSupported) {
+      diagnostics.addObstacle(
+          "the fleet's feature level still admits sites of release 0.3.0",
+          "upgrade those sites or run `syncline raise-level`, or remove the pragma");
+    } else if (oldestCompatibleVersion == 0) {
+      diagnostics.addObstacle(
+          "the file does more than add tables, views, non-unique indexes and columns that show their default",
+          "remove the pragma, or move the other statements to a later file");
+    } else if (version < oldestVersion || version > previous.getVersion()) {
+      diagnostics.addObstacle(
+          version < oldestVersion
+              ? Text.format("version %d has changed existing objects or rows", oldestVersion)
+              : Text.format("version %d does not precede this file", version),
+          Text.format("name a version from %d to %d", oldestVersion, previous.getVersion()));
+    } else {
+      diagnostics.addNote(
+          Text.format(
+              "Sites pinned to version %d or later apply this migration. An INSERT without a column list fails on a table that gains a column, and SELECT * returns that column too.",
+              version));
+    }
+  }
+
+  /**
+   * Returns the oldest version that the pragma of the next {@code migration} can name, or 0.
+   *
+   * @param usesRows whether its residual statements use tables of the previous version
+   */
+  int findOldestVersion(Migration migration, boolean usesRows) {
+    return oldestVersion > 0 && !usesRows && isAdditive(migration) ? oldestVersion : 0;
+  }
+
+  private boolean isAdditive(Migration migration) {
+    return previous.getLiveTables().stream()
+            .allMatch(table -> isExtension(migration.getCatalog().getTable(table.getId()), table))
+        && migration.getSteps().stream()
+            .allMatch(
+                step ->
+                    !(step instanceof MigrationStep.RedefineTable)
+                        && isAddition(SqlStatement.parse(step.sql())));
+  }
+
+  private static boolean isExtension(Table table, Table original) {
+    List<Column> columns = table.getColumns();
+    int originalCount = original.getColumns().size();
+    return !table.isDropped()
+        && columns.subList(0, originalCount).equals(original.getColumns())
+        && columns.stream().skip(originalCount).allMatch(column -> column.derivation() == null)
+        && table.getUniqueConstraints().equals(original.getUniqueConstraints());
+  }
+
+  private boolean isAddition(SqlStatement step) {
+    return switch (step.getKind()) {
+      case CREATE_TABLE, CREATE_VIRTUAL_TABLE, CREATE_INDEX, CREATE_VIEW, PRAGMA -> true;
+      case CREATE_TRIGGER -> previous.findLiveTable(step.getTableName()).isEmpty();
+      case ALTER_TABLE -> step.skipObjectName().isAt("ADD");
+      default -> false;
+    };
+  }
+}

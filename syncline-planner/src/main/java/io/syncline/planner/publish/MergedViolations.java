@@ -1,0 +1,200 @@
+package io.syncline.planner.publish;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.TableDefinition;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.planner.plan.DeclaredSchema;
+import io.syncline.planner.plan.MigrationScript;
+import io.syncline.planner.plan.TableRewriter;
+import io.syncline.storage.capture.Violations;
+import io.syncline.storage.inspect.Violation;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.schema.Diagnostics;
+import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.schema.TableInfo;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Lets a rebuild copy the rows with which merges have already violated a UNIQUE or CHECK
+ * constraint. Plain SQLite never has such rows, so its failure on them says nothing about the file.
+ */
+final class MergedViolations {
+  private final ReplicaSchema source;
+  private final Database database;
+  private final ViolatedIndexes violatedIndexes;
+  private final Consumer<Runnable> schemaEditor;
+
+  /** {@code database} is the copy of {@code source} on which the file runs. */
+  MergedViolations(
+      ReplicaSchema source,
+      Database database,
+      ViolatedIndexes violatedIndexes,
+      Consumer<Runnable> schemaEditor) {
+    this.source = source;
+    this.database = database;
+    this.violatedIndexes = violatedIndexes;
+    this.schemaEditor = schemaEditor;
+  }
+
+  /**
+   * Repeats the {@code execution} of an INSERT into an empty table without these constraints.
+   * Throws {@code failure} for any other statement, and if the table gets a violation that the
+   * source lacks.
+   */
+  void retryCopy(MigrationScript.Entry entry, Runnable execution, StorageException failure) {
+    SqlStatement statement = entry.parsed();
+    List<String> names = List.copyOf(statement.findWrittenTables());
+    if (!Diagnostics.describeError(failure).matches("(?s)(UNIQUE|CHECK) constraint failed.*")
+        || names.size() != 1
+        || !statement.containsSequence("FROM")) {
+      throw failure;
+    }
+    SchemaObject table =
+        SchemaObject.find(database, "table", names.get(0)).orElseThrow(() -> failure);
+    if (database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.name())) != 0) {
+      throw failure;
+    }
+    Set<String> mergedValues = new HashSet<>();
+    for (Violation violation :
+        new Violations(source.getDatabase(), source.getCatalog())
+            .listViolations(Integer.MAX_VALUE)) {
+      mergedValues.add(describeValues(violation.kind(), violation.values()));
+    }
+    if (mergedValues.isEmpty()) {
+      throw failure;
+    }
+    List<String> indexNames = relaxUniqueIndexes(table);
+    long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
+    boolean hasCheckViolation =
+        mergedValues.stream().anyMatch(text -> text.startsWith(Violation.Kind.CHECK.name()));
+    database.executeScript(
+        "PRAGMA ignore_check_constraints = " + (hasCheckViolation ? 1 : ignoresChecks));
+    execution.run();
+    database.executeScript("PRAGMA ignore_check_constraints = " + ignoresChecks);
+    List<String> copiedValues =
+        ignoresChecks == 0 ? describeCheckViolations(table) : new ArrayList<>();
+    for (String name : indexNames) {
+      if (!DeclaredSchema.restoreUniqueIndex(database, name)) {
+        violatedIndexes.addIndex(name);
+        violatedIndexes
+            .listDuplicateValues(name)
+            .forEach(values -> copiedValues.add(describeValues(Violation.Kind.UNIQUE, values)));
+      }
+    }
+    if (!mergedValues.containsAll(copiedValues)) {
+      copiedValues.removeAll(mergedValues);
+      throw new SynclineException(
+          Text.format(
+              "the statement at line %d fails on this site's rows in table %s: %s",
+              entry.line(), table.name(), copiedValues.get(0)));
+    }
+  }
+
+  /** A rebuild can reorder the columns of a constraint, and change their types or letter case. */
+  private static String describeValues(Violation.Kind kind, List<Value> values) {
+    return kind.name()
+        + " constraint failed for "
+        + values.stream()
+            .map(value -> foldCase(value.toString().replace("'", "")))
+            .sorted()
+            .toList();
+  }
+
+  /**
+   * Makes plain indexes of the UNIQUE constraints of the empty {@code table}, and returns their
+   * names.
+   */
+  private List<String> relaxUniqueIndexes(SchemaObject table) {
+    TableDefinition definition = TableDefinition.parse(table.sql());
+    List<String> names = new ArrayList<>();
+    // Without a primary key, a UNIQUE constraint identifies the rows.
+    if (definition.getConstraints(Constraint.Kind.PRIMARY_KEY).isEmpty()
+        || definition.getConstraints(Constraint.Kind.UNIQUE).stream()
+            .anyMatch(unique -> unique.conflictAction().matches("ignore|replace"))) {
+      return names;
+    }
+    List<Object[]> updates = new ArrayList<>();
+    for (String name : TableInfo.readIndexNames(database, table.name(), "u")) {
+      String plainName = SchemaObject.findUnusedName(database, "relaxed_" + name);
+      String terms =
+          TableInfo.readIndexColumns(database, name).stream()
+              .map(TableInfo.IndexColumn::formatTerm)
+              .collect(Collectors.joining(", "));
+      names.add(plainName);
+      updates.add(
+          new Object[] {
+            plainName,
+            Text.format(
+                "CREATE INDEX %s ON %s(%s)",
+                quoteIdentifier(plainName), quoteIdentifier(table.name()), terms),
+            name
+          });
+    }
+    for (String name : TableInfo.readIndexNames(database, table.name(), "c")) {
+      String sql = SchemaObject.find(database, "index", name).orElseThrow().sql();
+      if (sql.startsWith("CREATE UNIQUE ")) {
+        names.add(name);
+        updates.add(new Object[] {name, sql.replaceFirst("UNIQUE ", ""), name});
+      }
+    }
+    // SQLite numbers the automatic indexes in the order of the constraints.
+    TableInfo.readIndexNames(database, table.name(), "pk")
+        .forEach(
+            name ->
+                updates.add(new Object[] {"sqlite_autoindex_" + table.name() + "_1", "", name}));
+    schemaEditor.accept(
+        () -> {
+          database.execute(
+              "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+              TableRewriter.removeUniqueConstraints(definition),
+              table.name());
+          updates.forEach(
+              update ->
+                  database.execute(
+                      "UPDATE sqlite_schema SET name = ?, sql = nullif(?, '') WHERE type = 'index' AND name = ?",
+                      update));
+        });
+    return names;
+  }
+
+  private List<String> describeCheckViolations(SchemaObject table) {
+    TableDefinition definition = TableDefinition.parse(table.sql());
+    List<String> descriptions = new ArrayList<>();
+    for (Constraint check : definition.getConstraints(Constraint.Kind.CHECK)) {
+      Collection<String> inputNames = definition.findInputColumns(check.operand());
+      String columns =
+          definition.columns().stream()
+              .filter(column -> inputNames.contains(foldCase(column.name())))
+              .map(column -> ", " + quoteIdentifier(column.name()))
+              .collect(Collectors.joining());
+      database.forEachRow(
+          Text.format(
+              "SELECT 0%s FROM %s WHERE NOT (%s)",
+              columns,
+              quoteIdentifier(table.name()),
+              SqlText.getSource(table.sql(), check.operand())),
+          row ->
+              descriptions.add(
+                  describeValues(
+                      Violation.Kind.CHECK,
+                      IntStream.range(1, row.getColumnCount()).mapToObj(row::getValue).toList())));
+    }
+    return descriptions;
+  }
+}

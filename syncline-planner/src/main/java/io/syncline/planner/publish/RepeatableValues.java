@@ -1,0 +1,180 @@
+package io.syncline.planner.publish;
+
+import io.syncline.core.codec.Hash;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.planner.plan.MigrationScript;
+import io.syncline.planner.plan.RepeatableSql;
+import io.syncline.planner.plan.RowIdentities;
+import io.syncline.planner.plan.UnrepeatableStatementException;
+import io.syncline.storage.capture.Capture;
+import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.schema.TableInfo;
+import io.syncline.storage.sqlite.SqlFunction;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.sql.SQLException;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one run of a file repeatable. It passes the statements and triggers through {@link
+ * RepeatableSql}, and defines the functions that they then call.
+ */
+final class RepeatableValues implements AutoCloseable {
+  private final Database database;
+  private final Hash seed;
+  private final RowKeySource keySource;
+  private final Consumer<Runnable> schemaEditor;
+  private final MessageDigest digest = Hash.createDigest();
+
+  /** Counts the uses of each ambiguous identity, outside the heap. */
+  private final Database occurrences = Database.createInMemory();
+
+  /** Null after the schema has changed. */
+  private @Nullable RepeatableSql rewriter;
+
+  private int statementIndex;
+
+  /** {@code schemaEditor} runs its argument with a writable sqlite_schema. */
+  RepeatableValues(
+      Database database, Hash seed, RowKeySource keySource, Consumer<Runnable> schemaEditor) {
+    this.database = database;
+    this.seed = seed;
+    this.keySource = keySource;
+    this.schemaEditor = schemaEditor;
+    occurrences.executeScript(
+        "CREATE TABLE occurrence(identity INTEGER PRIMARY KEY, count INTEGER)");
+    SqlFunction.define(
+        database,
+        RepeatableSql.KEY_FUNCTION,
+        arguments -> findKey(arguments.getString(0), arguments.getString(1)));
+    SqlFunction.define(
+        database,
+        RepeatableSql.FUNCTION_PREFIX + "random",
+        arguments ->
+            Value.ofInteger(hashCall(arguments.getString(0), arguments.getString(1)).high()));
+    SqlFunction.define(
+        database,
+        RepeatableSql.FUNCTION_PREFIX + "randomblob",
+        arguments ->
+            expandHash(
+                hashCall(arguments.getString(0), arguments.getString(1)), arguments.getLong(2)));
+  }
+
+  /** Returns what to run for {@code entry}. Call it for each statement, in order. */
+  MigrationScript.Entry rewriteStatement(MigrationScript.Entry entry) {
+    statementIndex++;
+    if (entry.getKind().isDefinition()) {
+      rewriter = null;
+      keySource.releaseTables(database);
+    }
+    if (entry.getKind() == StatementKind.CREATE_TABLE
+        && entry.parsed().skipObjectName().isAt("AS")) {
+      return rewriteEntry(new RepeatableSql(database), entry);
+    }
+    if (entry.getKind() != StatementKind.DATA_CHANGE || entry.isOutline()) {
+      return entry;
+    }
+    if (rewriter == null) {
+      rewriter = new RepeatableSql(database);
+      SchemaObject.readApplicationObjects(database)
+          .forEach(object -> rewriteTrigger("main", object));
+      SchemaObject.readTemporaryObjects(database).forEach(object -> rewriteTrigger("temp", object));
+    }
+    return rewriteEntry(rewriter, entry);
+  }
+
+  private MigrationScript.Entry rewriteEntry(
+      RepeatableSql sqlRewriter, MigrationScript.Entry entry) {
+    return new MigrationScript.Entry(
+        rewriteSql(sqlRewriter, entry.parsed()), entry.line(), entry.parsed(), false, false);
+  }
+
+  private void rewriteTrigger(String schemaName, SchemaObject object) {
+    if (!object.isTrigger() || object.isLocal() || SqlText.isReservedName(object.name())) {
+      return;
+    }
+    SqlStatement definition = object.parseSql();
+    if (definition.getTokens().stream()
+        .anyMatch(token -> token.text().startsWith(RepeatableSql.FUNCTION_PREFIX))) {
+      // It was rewritten under an earlier schema.
+      definition.findWrittenTables().stream()
+          .map(name -> TableInfo.readTable(database, name))
+          .filter(TableInfo::hasRowidAlias)
+          .forEach(table -> keySource.prepareTable(database, table));
+      return;
+    }
+    String sql = rewriteSql(Objects.requireNonNull(rewriter), definition);
+    if (!sql.equals(object.sql())) {
+      schemaEditor.accept(
+          () ->
+              database.execute(
+                  "UPDATE "
+                      + schemaName
+                      + ".sqlite_schema SET sql = ? WHERE type = 'trigger' AND name = ?",
+                  sql,
+                  object.name()));
+    }
+  }
+
+  private String rewriteSql(RepeatableSql sqlRewriter, SqlStatement statement) {
+    try {
+      RepeatableSql.Result result = sqlRewriter.rewriteStatement(statement);
+      result.keyedTables().forEach(table -> keySource.prepareTable(database, table));
+      return result.sql();
+    } catch (UnrepeatableStatementException e) {
+      // The planner has accepted the file, so this writes a local table or is never fired.
+      return statement.getSql();
+    }
+  }
+
+  private Value findKey(String identity, String tableName) {
+    OptionalLong key = keySource.findKey(database, tableName, hashCall(identity, "key").high());
+    return key.isPresent() ? Value.ofInteger(key.getAsLong()) : Value.NULL;
+  }
+
+  private Hash hashCall(String identity, String callName) {
+    Hash hash = hashText(seed, statementIndex + " " + callName + " " + identity);
+    if (!identity.startsWith(RowIdentities.AMBIGUITY_PREFIX)) {
+      return hash;
+    }
+    long occurrenceCount =
+        occurrences.queryLong(
+            "INSERT INTO occurrence VALUES (?, 1) ON CONFLICT DO UPDATE SET count = count + 1 RETURNING count",
+            hash.high());
+    return hashText(hash, Long.toString(occurrenceCount));
+  }
+
+  /** Like randomblob(), returns one byte if {@code byteCount} is less. */
+  private Value expandHash(Hash hash, long byteCount) throws SQLException {
+    if (byteCount > Capture.MAX_EDIT_BYTES) {
+      throw new SQLException("string or blob too big");
+    }
+    byte[] bytes = new byte[(int) Math.max(1, byteCount)];
+    for (int offset = 0; offset < bytes.length; offset += Hash.BYTE_COUNT) {
+      System.arraycopy(
+          hashText(hash, Integer.toString(offset)).toBytes(),
+          0,
+          bytes,
+          offset,
+          Math.min(Hash.BYTE_COUNT, bytes.length - offset));
+    }
+    return Value.ofBlob(bytes);
+  }
+
+  private Hash hashText(Hash prefix, String text) {
+    digest.update(prefix.toBytes());
+    return Hash.fromBytes(digest.digest(text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  @Override
+  public void close() {
+    occurrences.close();
+  }
+}

@@ -1,0 +1,131 @@
+package io.syncline.planner.publish;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.sql.IndexDefinition;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.schema.SchemaObject;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * The UNIQUE indexes of a {@link PlainScriptRun} that are plain because merges have left
+ * duplicates. They are declared unique during INSERT statements, so that SQLite checks the new
+ * rows. An UPDATE would also reject or replace the existing duplicates, and a REPLACE that rewrites
+ * one would delete the others. Those statements run unchecked, and must not add duplicates.
+ */
+final class ViolatedIndexes {
+  private final Database database;
+  private final Consumer<Runnable> schemaEditor;
+  private final List<String> indexNames = new ArrayList<>();
+  private boolean isUnique;
+
+  /** The results of {@link #countDuplicates} before the unchecked statements, by index name. */
+  private final Map<String, Long> duplicateCounts = new LinkedHashMap<>();
+
+  /** {@code schemaEditor} runs its argument with a writable sqlite_schema. */
+  ViolatedIndexes(Database database, Consumer<Runnable> schemaEditor) {
+    this.database = database;
+    this.schemaEditor = schemaEditor;
+  }
+
+  void addIndex(String name) {
+    indexNames.add(name);
+  }
+
+  /** Call before {@code statement} runs. */
+  void prepareStatement(SqlStatement statement) {
+    if (!isUnique) {
+      // The previous statement may have dropped an index whose name this one reuses.
+      indexNames.removeIf(name -> SchemaObject.find(database, "index", name).isEmpty());
+    }
+    if (!indexNames.isEmpty() && isInsert(statement) != isUnique) {
+      toggleUniqueness();
+    }
+
+    if (statement.getKind().isDefinition() || statement.containsSequence("DELETE", "FROM")) {
+      checkDuplicateCounts();
+    } else if (canRewriteRows(statement)) {
+      indexNames.forEach(name -> duplicateCounts.computeIfAbsent(name, this::countDuplicates));
+    }
+  }
+
+  private void toggleUniqueness() {
+    isUnique = !isUnique;
+    schemaEditor.accept(
+        () ->
+            indexNames.forEach(
+                name ->
+                    database.execute(
+                        "UPDATE sqlite_schema SET sql = ? || substr(sql, instr(sql, 'INDEX')) WHERE type = 'index' AND name = ? COLLATE NOCASE",
+                        isUnique ? "CREATE UNIQUE " : "CREATE ",
+                        name)));
+  }
+
+  /** Refuses the file if unchecked statements added duplicates. Call after the last statement. */
+  void checkDuplicateCounts() {
+    duplicateCounts.forEach(
+        (name, previousCount) -> {
+          if (countDuplicates(name) > previousCount) {
+            throw new SynclineException(
+                Text.format(
+                    "an UPDATE or REPLACE conflicts with the UNIQUE index %s, which SQLite cannot enforce while this site's rows violate it; first resolve the duplicates that `syncline violations` lists",
+                    name));
+          }
+        });
+    duplicateCounts.clear();
+  }
+
+  /** Returns how many rows must leave the index {@code name} to make it unique. */
+  private long countDuplicates(String name) {
+    return database.queryLong(
+        "SELECT coalesce(sum(_syncline_excess), 0) FROM (" + formatGroupQuery(name) + ")");
+  }
+
+  List<List<Value>> listDuplicateValues(String name) {
+    return database.queryList(
+        formatGroupQuery(name),
+        row -> IntStream.range(1, row.getColumnCount()).mapToObj(row::getValue).toList());
+  }
+
+  /** Selects the number of excess rows and the terms of each group of duplicates. */
+  private String formatGroupQuery(String name) {
+    SchemaObject index = SchemaObject.find(database, "index", name).orElseThrow();
+    IndexDefinition definition = IndexDefinition.parse(index.parseSql());
+    List<String> terms =
+        database.queryList(
+            "SELECT seqno, coll FROM pragma_index_xinfo(?) WHERE key",
+            row ->
+                Text.format(
+                    "(%s) COLLATE %s",
+                    SqlText.getSource(index.sql(), definition.terms().get(row.getInt(0))),
+                    SqlText.quoteIdentifier(row.getString(1))),
+            name);
+    return Text.format(
+        "SELECT count(*) - 1 AS _syncline_excess, %4$s FROM %s WHERE (%s) AND %s NOTNULL GROUP BY %4$s HAVING count(*) > 1",
+        SqlText.quoteIdentifier(index.tableName()),
+        definition.predicate().isEmpty()
+            ? "1"
+            : SqlText.getSource(index.sql(), definition.predicate()),
+        String.join(" NOTNULL AND ", terms),
+        String.join(", ", terms));
+  }
+
+  private static boolean isInsert(SqlStatement statement) {
+    return statement.getKind() == StatementKind.DATA_CHANGE
+        && statement.containsSequence("INTO")
+        && !canRewriteRows(statement);
+  }
+
+  private static boolean canRewriteRows(SqlStatement statement) {
+    return statement.containsSequence("REPLACE", "INTO") || statement.containsSequence("SET");
+  }
+}

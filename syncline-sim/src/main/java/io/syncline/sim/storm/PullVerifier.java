@@ -1,0 +1,100 @@
+package io.syncline.sim.storm;
+
+import com.google.protobuf.ByteString;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.util.Text;
+import io.syncline.storage.log.Entry;
+import io.syncline.storage.log.Range;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.protocol.RangeCodec;
+import io.syncline.sync.protocol.wire.CompressedRange;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Verifies and discards the ranges of one simulated client: each continues its stream's hash chain
+ * and is signed by its depot, and together they have every offline edit of every author.
+ */
+final class PullVerifier {
+  private final StormPlan plan;
+  private final Set<ByteString> verifiedContents;
+  private final VersionVector heads = new VersionVector();
+  private final Map<Long, Hash> headHashes = new HashMap<>();
+  private final Map<Long, BatchHeader> headersByStreamId = new HashMap<>();
+  private final Map<Integer, AuthorProgress> incompleteAuthors = new HashMap<>();
+
+  /** A batch that was pushed to two depots arrives twice. */
+  private static final class AuthorProgress {
+    final BitSet sequences = new BitSet();
+    long editCount;
+  }
+
+  /** The clients of a process share {@code verifiedContents}, and so verify each signature once. */
+  PullVerifier(StormPlan plan, Set<ByteString> verifiedContents) {
+    this.plan = plan;
+    this.verifiedContents = verifiedContents;
+    Stream.concat(plan.writerSiteIds().stream(), plan.laptopSiteIds().stream())
+        .forEach(siteId -> incompleteAuthors.put(siteId, new AuthorProgress()));
+  }
+
+  VersionVector getHeads() {
+    return heads;
+  }
+
+  boolean isComplete() {
+    return incompleteAuthors.isEmpty();
+  }
+
+  void verifyRange(CompressedRange encoded, FleetView view) {
+    long streamId = encoded.getStreamId();
+    Range range =
+        Range.create(
+            streamId,
+            heads.getOffset(streamId),
+            headHashes.getOrDefault(streamId, Hash.ZERO),
+            RangeCodec.decodeEntries(encoded.getEntries()),
+            encoded.getSignature());
+    ByteString signedContent = ByteString.copyFrom(range.encodeSignedContent());
+    boolean isSigned =
+        verifiedContents.contains(signedContent)
+            || view.findDepotKey(StreamIds.getDepotId(streamId))
+                .filter(key -> RangeCodec.isSignedBy(range, key))
+                .isPresent();
+    if (!isSigned || encoded.getStartOffset() != range.startOffset()) {
+      throw new IllegalStateException(
+          Text.format(
+              "the range at stream=%s, startOffset=%d is no signed continuation of offset=%d",
+              StreamIds.formatStreamId(streamId), encoded.getStartOffset(), range.startOffset()));
+    }
+    verifiedContents.add(signedContent);
+    heads.setOffset(streamId, range.getEndOffset());
+    headHashes.put(streamId, range.endHash());
+    range.entries().forEach(entry -> countEntry(streamId, entry));
+  }
+
+  private void countEntry(long streamId, Entry entry) {
+    if (entry.isFirst()) {
+      headersByStreamId.put(streamId, Objects.requireNonNull(entry.findBatchHeader()));
+    }
+    if (!entry.isLast()) {
+      return;
+    }
+    BatchHeader header = Objects.requireNonNull(headersByStreamId.remove(streamId));
+    AuthorProgress author = incompleteAuthors.get(header.siteId());
+    int sequence = Math.toIntExact(header.sequence());
+    if (author != null && plan.hasOfflineEdits(header) && !author.sequences.get(sequence)) {
+      author.sequences.set(sequence);
+      author.editCount += header.editCount();
+      if (author.editCount >= plan.countEditsPerSite()) {
+        incompleteAuthors.remove(header.siteId());
+      }
+    }
+  }
+}

@@ -1,0 +1,267 @@
+package io.syncline.planner.correction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.Replica;
+import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.migration.OldApplication;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A pinned site applies the migrations that declare {@code syncline_compatible_from}. */
+class OldApplicationTest {
+  private static final String PRAGMA = "PRAGMA syncline_compatible_from = 1;";
+  private static final String ADDITIONS =
+      """
+      ALTER TABLE job ADD priority INT; ALTER TABLE job ADD kind TEXT NOT NULL DEFAULT 'visit'; CREATE INDEX job_kind ON job(kind);
+      CREATE TABLE tag(id INTEGER PRIMARY KEY, name UNIQUE); INSERT INTO tag VALUES (1, 'a'); CREATE VIEW urgent AS SELECT id FROM job""";
+
+  private CorrectionFleet fleet;
+  private Replica laptop;
+
+  @BeforeEach
+  void createFleet(@TempDir Path directory) {
+    fleet =
+        new CorrectionFleet(
+            directory,
+            2,
+            WriterMode.SQL,
+            "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, code UNIQUE)");
+    laptop = fleet.getReplicas().get(1);
+    laptop.getSchema().pinApplication(1);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @Test
+  void receivesNewRowsUntilIncompatibleMigration() {
+    fleet.publishMigration(ADDITIONS);
+    fleet.editRows(fleet.getHeadquarters(), "INSERT INTO job(id, priority) VALUES (1, 5)");
+    fleet.syncAll();
+    assertThat(laptop.getDatabase().queryLong("SELECT count(*) FROM job")).isZero();
+
+    fleet.publishMigration(PRAGMA);
+    fleet.publishMigration("PRAGMA syncline_compatible_from = 2; ALTER TABLE job ADD note");
+    fleet.syncAll();
+
+    fleet.assertRows("SELECT id, priority FROM job", "1|5");
+    laptop.getSchema().pinApplication(1);
+    assertThat(laptop.getSchema().getVersion()).isEqualTo(3);
+    laptop.getSchema().pinApplication(2);
+    fleet.syncAll();
+    assertThatThrownBy(() -> laptop.getSchema().pinApplication(1))
+        .hasMessageContaining("the site is at version 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE job ADD a; UPDATE job SET a = state",
+        "ALTER TABLE job ADD a; UPDATE job SET a = 1",
+        "CREATE TABLE copy(id PRIMARY KEY); INSERT INTO copy SELECT id FROM job",
+        "DELETE FROM job WHERE id = 1",
+        "ALTER TABLE job RENAME state TO status",
+        "ALTER TABLE job RENAME TO task",
+        "ALTER TABLE job DROP state",
+        "CREATE UNIQUE INDEX job_state ON job(state)",
+        "CREATE TRIGGER reject BEFORE DELETE ON job BEGIN SELECT RAISE(ABORT, 'no'); END"
+      })
+  void refusesPragmaInOrAfterFileThatDoesMoreThanAdd(String sql) {
+    assertThatThrownBy(() -> fleet.publishMigration(PRAGMA + sql))
+        .hasMessageContaining("does more than add");
+    fleet.publishMigration(sql);
+    assertThatThrownBy(() -> fleet.publishMigration(PRAGMA))
+        .hasMessageContaining("version 2 has changed existing objects");
+  }
+
+  /** The oracle runs an upsert of the old columns for each REPLACE. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void replaceKeepsAddedColumns(int seed) {
+    fleet.publishMigration(PRAGMA + ADDITIONS);
+    fleet.syncAll();
+    laptop.getDatabase().executeScript("PRAGMA recursive_triggers = " + seed);
+    SplittableRandom random = new SplittableRandom(seed);
+    List<String> templates =
+        List.of(
+            "REPLACE INTO job(id, state) VALUES (%d, %d)",
+            "REPLACE INTO job(id, state) VALUES (%d, %d), (0, 0)",
+            "INSERT OR IGNORE INTO job(id, state) VALUES (%d, %d)",
+            "UPDATE job SET state = %2$d WHERE id = %1$d",
+            "DELETE FROM job WHERE id = %d");
+    try (Database plain = Database.createInMemory()) {
+      plain.executeScript(
+          "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, code UNIQUE);" + ADDITIONS);
+      for (int round = 0; round < 15; round++) {
+        String newSql =
+            Text.format(
+                "REPLACE INTO job VALUES (0, '', NULL, %1$d, 'k'), (1, '', NULL, NULL, 'k'), (2, '', NULL, %1$d, 'visit')",
+                round);
+        fleet.editRows(fleet.getHeadquarters(), newSql);
+        plain.executeScript(newSql);
+        fleet.exchangeBatches();
+        fleet.advanceTime(Duration.ofSeconds(1));
+        for (int index = 0; index < 5; index++) {
+          String sql =
+              Text.format(
+                  templates.get(random.nextInt(templates.size())), random.nextInt(3), index);
+          laptop.getDatabase().executeScript(sql);
+          plain.executeScript(
+              sql.replaceFirst(
+                  "REPLACE(.*)", "INSERT$1 ON CONFLICT DO UPDATE SET state = excluded.state"));
+        }
+        laptop.sealEdits();
+        fleet.exchangeBatches();
+        fleet.assertRows(
+            "SELECT * FROM job",
+            CorrectionFleet.queryRows(plain, "SELECT * FROM job").toArray(String[]::new));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterWriteOfAddedColumnWinsOverReplace(boolean isMergedBeforeSeal) {
+    fleet.publishMigration(
+        """
+        CREATE TABLE wide(id INTEGER PRIMARY KEY, revision, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p);
+        CREATE TRIGGER count_revision AFTER UPDATE ON wide BEGIN UPDATE wide SET revision = revision + 1 WHERE id = new.id; END""");
+    laptop.getSchema().pinApplication(2);
+    fleet.publishMigration(
+        "PRAGMA syncline_compatible_from = 2; ALTER TABLE wide ADD price; ALTER TABLE wide ADD photo");
+    fleet.editRows(
+        fleet.getHeadquarters(),
+        "INSERT INTO wide(id, price, photo) VALUES (1, 100, randomblob(5000))");
+    fleet.syncAll();
+    laptop.getDatabase().executeScript("REPLACE INTO wide(id, revision, p) VALUES (1, 0, 'old')");
+    fleet.editRows(fleet.getHeadquarters(), "UPDATE wide SET price = 250");
+    if (isMergedBeforeSeal) {
+      fleet.exchangeBatches();
+    }
+
+    fleet.editRows(laptop, "UPDATE wide SET a = 1");
+    fleet.syncAll();
+
+    fleet.assertRows("SELECT a, p, price, length(photo) FROM wide", "1|'old'|250|5000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "reject BEFORE UPDATE ON job BEGIN SELECT RAISE(ABORT, 'closed')",
+        "reject BEFORE UPDATE ON job BEGIN SELECT RAISE(IGNORE)",
+        "reject AFTER UPDATE ON job BEGIN SELECT RAISE(ROLLBACK, 'closed')",
+        "stamp AFTER UPDATE ON job BEGIN UPDATE job SET state = datetime() WHERE id = new.id",
+        "audit AFTER UPDATE ON job BEGIN INSERT INTO job(state) VALUES ('updated')"
+      })
+  void restorationFiresNoReplicatedTrigger(String definition) {
+    fleet.publishMigration("CREATE TRIGGER " + definition + "; END");
+    laptop.getSchema().pinApplication(2);
+    fleet.publishMigration("PRAGMA syncline_compatible_from = 2;" + ADDITIONS);
+    fleet.editRows(fleet.getHeadquarters(), "INSERT INTO job(id, priority) VALUES (1, 5), (2, 6)");
+    fleet.syncAll();
+
+    fleet.editRows(laptop, "REPLACE INTO job(id, state) VALUES (1, 'old'), (2, 'old')");
+    fleet.syncAll();
+
+    fleet.assertRows("SELECT id, state, priority FROM job", "1|'old'|5", "2|'old'|6");
+    assertThat(fleet.listWarnings(laptop)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT RAISE(ROLLBACK, 'closed')",
+        "INSERT OR ROLLBACK INTO local_copy VALUES (9, NULL)"
+      })
+  void restorationUpdatesLocalTableAndListsFailedLocalTrigger(String failingSql) {
+    fleet.publishMigration(PRAGMA + ADDITIONS);
+    fleet.editRows(fleet.getHeadquarters(), "INSERT INTO job(id, kind) VALUES (1, 'a'), (2, 'b')");
+    fleet.syncAll();
+    laptop
+        .getDatabase()
+        .executeScript(
+            Text.format(
+                """
+      CREATE TABLE local_copy(id PRIMARY KEY, kind NOT NULL);
+      CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN REPLACE INTO local_copy VALUES (new.id, new.kind); END;
+      CREATE TRIGGER local_update AFTER UPDATE ON job BEGIN REPLACE INTO local_copy VALUES (new.id, new.kind); END;
+      CREATE TRIGGER local_failure AFTER UPDATE ON job WHEN new.id = 1 BEGIN %s; END""",
+                failingSql));
+
+    fleet.editRows(laptop, "REPLACE INTO job(id) VALUES (1), (2)");
+    fleet.syncAll();
+
+    fleet.assertRows("SELECT id, kind FROM job", "1|'a'", "2|'b'");
+    assertThat(CorrectionFleet.queryRows(laptop.getDatabase(), "SELECT * FROM local_copy"))
+        .containsExactly("1|'a'", "2|'b'");
+    assertThat(
+            CorrectionFleet.queryRows(
+                laptop.getDatabase(), "SELECT trigger_name, row_key FROM local_trigger_failure"))
+        .containsExactly("'local_failure'|'1'");
+  }
+
+  @Test
+  void restoresValuesThatViolateConstraints() {
+    fleet.publishMigration(
+        PRAGMA
+            + "ALTER TABLE job ADD price CHECK (price IS NULL OR state = 'new'); ALTER TABLE job ADD parent_id REFERENCES job");
+    fleet.editRows(
+        fleet.getHeadquarters(),
+        "INSERT INTO job(id, state, price, parent_id) VALUES (2, 'new', NULL, NULL), (1, 'new', 5, 2)");
+    fleet.syncAll();
+
+    fleet.editRows(
+        laptop, "REPLACE INTO job(id, state) VALUES (1, 'old'); DELETE FROM job WHERE id = 2");
+    fleet.syncAll();
+
+    fleet.assertRows("SELECT state, price, parent_id FROM job", "'old'|5|2");
+  }
+
+  @Test
+  void sealStartsAgainAfterConcurrentReplace() {
+    fleet.publishMigration(PRAGMA + ADDITIONS);
+    fleet.editRows(fleet.getHeadquarters(), "INSERT INTO job(id, priority) VALUES (1, 5)");
+    fleet.syncAll();
+    Iterator<String> statements = List.of("REPLACE INTO job(id) VALUES (1)", "").iterator();
+
+    long sealedPriority =
+        new OldApplication(laptop.getDatabase())
+            .restoreAndSeal(
+                laptop.getSchema().getCatalog(),
+                check -> {
+                  laptop.getDatabase().executeScript(statements.next());
+                  check.run();
+                  return laptop.getDatabase().queryLong("SELECT priority FROM job");
+                });
+
+    assertThat(sealedPriority).isEqualTo(5);
+  }
+
+  @Test
+  void unpinningRestoresOnlyTheOldApplicationsResets() {
+    fleet.publishMigration(PRAGMA + ADDITIONS);
+    fleet.editRows(fleet.getHeadquarters(), "INSERT INTO job(id, priority) VALUES (1, 5), (2, 6)");
+    fleet.syncAll();
+    laptop.getDatabase().executeScript("REPLACE INTO job(id) VALUES (1)");
+    laptop.getSchema().clearPin();
+    fleet.editRows(laptop, "REPLACE INTO job(id) VALUES (2)");
+    fleet.syncAll();
+    fleet.assertRows("SELECT id, priority FROM job", "1|5", "2|NULL");
+  }
+}

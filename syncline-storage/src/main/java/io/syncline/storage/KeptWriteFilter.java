@@ -1,0 +1,142 @@
+package io.syncline.storage;
+
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
+import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.integrity.RowVersion;
+import io.syncline.storage.outbox.EditCursor;
+import io.syncline.storage.row.GarbageCollectionHorizon;
+import io.syncline.storage.row.RowValues;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Removes from the export of an abandoned branch the writes that would replace a later one of the
+ * kept branch, since the script gives them new timestamps. A value whose timestamp the kept site
+ * has collected counts as written at its horizon.
+ */
+final class KeptWriteFilter {
+  private final Replica kept;
+  private final Catalog catalog;
+  private final SqlLiterals literals;
+  private final long horizonClock;
+  private final int commonVersion;
+  private final Map<RowReference, RowState> unsealedRows = new HashMap<>();
+  private final Consumer<String> listener;
+
+  /** {@code listener} receives a description of each removed write, with both values. */
+  KeptWriteFilter(Replica abandoned, Replica kept, Consumer<String> listener) {
+    this.kept = kept;
+    this.listener = listener;
+    catalog = kept.getSchema().getCatalog();
+    literals = new SqlLiterals(kept.getDatabase());
+    horizonClock = GarbageCollectionHorizon.readHorizon(kept.getDatabase()).clock();
+    int version = catalog.getVersion();
+    while (abandoned.getSchema().getSchemaHash(version)
+        != kept.getSchema().getSchemaHash(version)) {
+      version--;
+    }
+    commonVersion = version;
+    kept.getDatabase()
+        .runInTransaction(
+            () -> {
+              kept.getOutbox().reconcileRows(catalog);
+              try (EditCursor edits = kept.getOutbox().readEdits(catalog)) {
+                edits.forEachRemaining(
+                    edit ->
+                        unsealedRows.merge(
+                            new RowReference(edit.tableId(), edit.change().key()),
+                            edit.change(),
+                            RowState::join));
+              }
+            });
+  }
+
+  /** Returns the rest of {@code change}, whose greatest clock is 0 if no write remains. */
+  RowState selectWrites(Table table, RowState change) {
+    Table keptTable =
+        table.getCreatedVersion() <= commonVersion
+            ? catalog.getTable(table.getId())
+            : catalog.findLiveTable(table.getName()).orElse(null);
+    if (keptTable == null || keptTable.isDropped()) {
+      return change;
+    }
+    RowState row = readRow(keptTable, change.key());
+    String rowName = table.getName() + " " + change.key();
+    RowState emptyChange = RowState.ofUpdate(change.key(), List.of());
+    Timestamp deleteTime = row.deleteTime();
+    if (!row.isVisible()) {
+      if (deleteTime == null || !change.isVisible() || !deleteTime.isAfter(change.insertTime())) {
+        return change;
+      }
+      listener.accept(
+          Text.format(
+              "the INSERT of %s with the values %s; the other site has deleted it",
+              rowName,
+              change.cells().stream()
+                  .map(cell -> literals.formatValue(cell.requireValue()))
+                  .toList()));
+      return emptyChange;
+    }
+    Timestamp changeDeleteTime = change.deleteTime();
+    if (changeDeleteTime != null
+        && Math.max(row.getMaxClock(), horizonClock) > changeDeleteTime.clock()) {
+      listener.accept("the DELETE of " + rowName + "; the other site can have a later write");
+      changeDeleteTime = null;
+    }
+    List<Cell> cells = new ArrayList<>();
+    for (Cell cell : change.cells()) {
+      Column column = table.getColumn(cell.columnId());
+      Optional<Cell> winner =
+          row.cells().stream()
+              .filter(
+                  other ->
+                      Math.max(other.timestamp().clock(), horizonClock) > cell.timestamp().clock())
+              .filter(
+                  other ->
+                      isAffected(keptTable, other.columnId(), column)
+                          && !cell.requireValue().equals(other.value()))
+              .findFirst();
+      winner.ifPresent(
+          other ->
+              listener.accept(
+                  Text.format(
+                      "%s = %s in %s; the other site has %s",
+                      column.name(),
+                      literals.formatValue(cell.requireValue()),
+                      rowName,
+                      literals.formatValue(other.requireValue()))));
+      if (winner.isEmpty() || change.isVisible()) { // An INSERT needs every column.
+        cells.add(cell.withValue(winner.orElse(cell).value()));
+      }
+    }
+    return new RowState(
+        change.key(), change.isVisible() ? change.insertTime() : null, changeDeleteTime, cells);
+  }
+
+  /** After the fork the branches assign ids independently, and the script uses names. */
+  private boolean isAffected(Table keptTable, int keptColumnId, Column column) {
+    return column.addedVersion() <= commonVersion
+        ? keptColumnId == column.id() || keptTable.getLineage().replaces(keptColumnId, column.id())
+        : SqlText.isSameName(keptTable.getColumn(keptColumnId).name(), column.name());
+  }
+
+  private RowState readRow(Table table, RowKey key) {
+    RowVersion stored =
+        kept.getDatabase()
+            .callInSnapshot(() -> RowVersion.readVersion(kept.getDatabase(), table, key));
+    RowState row = RowValues.completeClock(table, key, stored.clock(), stored.values());
+    return row.join(unsealedRows.getOrDefault(stored.getReference(), row));
+  }
+}

@@ -1,0 +1,185 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.ChainHead;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.migration.SchemaHistory;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.IgnoredWrites;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.TableRows;
+import io.syncline.storage.sqlite.SqliteEvaluator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Lists the late writes that a migration drops or that its transforms ignore. Headquarters lists
+ * those of every author, and any other site its own. Each method needs a write transaction.
+ */
+public final class DiscardedWriteStore {
+  private final Database database;
+  private final DroppedValues store;
+  private final int siteId;
+  private final Clock clock;
+
+  public DiscardedWriteStore(Database database, int siteId, Clock clock) {
+    this.database = database;
+    this.store = new DroppedValues(database);
+    this.siteId = siteId;
+    this.clock = clock;
+  }
+
+  /**
+   * Checks the late edits that this site sealed, or that headquarters merged, before it applies
+   * {@code migration}. Call it after the hidden values are saved, while the tables still have the
+   * schema of {@code previous}.
+   */
+  public void checkAppliedEdits(Catalog previous, Migration migration) {
+    ResidualEffects effects = migration.getResidualEffects();
+    if (effects.appliedClocks().isEmpty()) {
+      return; // The migration discards nothing, or its format does not tell which edits are late.
+    }
+    List<Batch> lateBatches =
+        new SealedBatches(database)
+            .listBatches(0, Integer.MAX_VALUE).stream()
+                .filter(batch -> effects.isLate(siteId, batch.header().maxClock()))
+                .toList();
+    boolean scansClocks =
+        siteId == Migration.AUTHOR_SITE_ID
+            ? MissedEditStore.hasMergedLateBatch(database, effects)
+            : hasOtherLateBatch(lateBatches, effects);
+    for (Table table : previous.getLiveTables()) {
+      Table successor = migration.getCatalog().getTable(table.getId());
+      if (successor.isDropped()
+          || table.getLiveColumns().stream()
+              .anyMatch(column -> successor.getColumn(column.id()).isDropped())) {
+        try (TableCheck check = new TableCheck(migration, table, successor)) {
+          lateBatches.forEach(check::checkBatch);
+          if (scansClocks) {
+            check.checkClocks();
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether the site has applied a late batch of its own besides {@code sealedBatches}: one
+   * that it has regained after a restore, or has deleted.
+   */
+  private boolean hasOtherLateBatch(List<Batch> sealedBatches, ResidualEffects effects) {
+    Set<Hash> sealedHashes = sealedBatches.stream().map(Batch::hash).collect(Collectors.toSet());
+    List<ChainHead> heads =
+        new ArrayList<>(new AppliedBatches(database).readChain(siteId).listEntries());
+    sealedBatches.forEach(batch -> heads.add(batch.header().getPredecessorHead()));
+    return heads.stream()
+        .anyMatch(
+            head ->
+                effects.isLate(siteId, head.getForkClock())
+                    || (effects.isLate(siteId, head.maxClock())
+                        && !sealedHashes.contains(head.hash())));
+  }
+
+  /** Lists {@code write} of {@code row}, which a transform ignores, if it is late. */
+  public void recordIgnoredWrite(SchemaHistory history, Table table, RowState row, Cell write) {
+    Migration migration =
+        history.findMigration(table.getColumn(write.columnId()).droppedVersion()).orElseThrow();
+    if (isLate(migration, write.timestamp())) {
+      storeIgnoredWrite(migration, table, row, write);
+    }
+  }
+
+  private void storeIgnoredWrite(Migration migration, Table table, RowState row, Cell write) {
+    Timestamp insertTime = write.timestamp().equals(row.insertTime()) ? row.insertTime() : null;
+    store.storeMissedEdits(
+        table,
+        new RowState(row.key(), insertTime, null, List.of(write)),
+        migration.getVersion(),
+        clock.getEpochMillis());
+  }
+
+  private static boolean isLate(Migration migration, Timestamp time) {
+    return migration.getResidualEffects().isLate(time.siteId(), time.clock());
+  }
+
+  private final class TableCheck implements AutoCloseable {
+    private final Migration migration;
+    private final Table table;
+    private final Table successor;
+    private final SqliteEvaluator evaluator;
+    private final IgnoredWrites ignoredWrites;
+    private final RowClocks.Cursor clocks;
+
+    TableCheck(Migration migration, Table table, Table successor) {
+      this.migration = migration;
+      this.table = table;
+      this.successor = successor;
+      evaluator = new SqliteEvaluator(successor);
+      ignoredWrites = new IgnoredWrites(successor, evaluator);
+      clocks = new RowClocks(database).openCursor(successor);
+    }
+
+    void checkBatch(Batch batch) {
+      if (batch.readSectionSizes().stream()
+          .anyMatch(section -> section.tableId() == table.getId())) {
+        batch.forEachRow(
+            (tableId, row) -> {
+              if (tableId == table.getId()) {
+                checkRow(row);
+              }
+            });
+      }
+    }
+
+    void checkClocks() {
+      try (TableRows rows = new TableRows(database, table)) {
+        new RowClocks(database)
+            .forEachClock(
+                table,
+                row -> {
+                  if (MissedEditStore.hasLateWrite(migration, row)) {
+                    checkRow(rows.loadValues(row.key(), row));
+                  }
+                });
+      }
+    }
+
+    private void checkRow(RowState row) {
+      RowState merged = successor.isDropped() ? null : clocks.findClock(row.key());
+      List<Cell> droppedCells = new ArrayList<>();
+      for (Cell write :
+          successor.isDropped() ? DroppedValues.addInsertCell(row).cells() : row.cells()) {
+        if (!isLate(migration, write.timestamp())
+            || successor.isConsumed(write.columnId())
+            || write.value() == null
+            || !MissedEditStore.isListedAuthor(siteId, write.timestamp().siteId())) {
+          continue;
+        }
+        if (successor.isDropped()
+            || successor.getLineage().getEndVersion(write.columnId()) == migration.getVersion()) {
+          droppedCells.add(write);
+        } else if (merged != null && ignoredWrites.isIgnored(merged, write)) {
+          storeIgnoredWrite(migration, successor, merged, write);
+        }
+      }
+      if (!droppedCells.isEmpty()) {
+        store.storeValues(successor, List.of(row.withCells(droppedCells)), clock.getEpochMillis());
+      }
+    }
+
+    @Override
+    public void close() {
+      evaluator.close();
+    }
+  }
+}

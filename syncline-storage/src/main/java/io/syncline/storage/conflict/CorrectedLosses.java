@@ -1,0 +1,64 @@
+package io.syncline.storage.conflict;
+
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualBatch;
+import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.conflict.SiteWrite.Loss;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes the losses between a late edit and the rows of a migration that headquarters corrects.
+ * They are no conflicts: the edit counts as made before the migration, and its correction lists it
+ * if the file discards it.
+ */
+final class CorrectedLosses {
+  private final Database database;
+  private @Nullable List<BatchHeader> correctedHeaders;
+
+  CorrectedLosses(Database database) {
+    this.database = database;
+  }
+
+  /** Takes the {@code loss} of the write at {@code writeTime} to the row {@code merged}. */
+  boolean isCorrected(Timestamp writeTime, Loss loss, RowState merged) {
+    Timestamp deleteTime = merged.deleteTime();
+    Timestamp insertTime = merged.insertTime();
+    if (loss.kind() != Conflict.Kind.DELETED || deleteTime == null) {
+      return false;
+    }
+    boolean isDeleteUndone =
+        insertTime != null
+            && merged.isVisible()
+            && Migration.isReservedSiteId(insertTime.siteId())
+            && Migration.isReservedSiteId(deleteTime.siteId())
+            && insertTime.siteId() != Migration.RESIDUAL_SITE_ID;
+    return isDeleteUndone
+        || isRowOfCorrectedMigration(deleteTime)
+        || isRowOfCorrectedMigration(writeTime);
+  }
+
+  private boolean isRowOfCorrectedMigration(Timestamp time) {
+    if (time.siteId() != Migration.RESIDUAL_SITE_ID) {
+      return false;
+    }
+    if (correctedHeaders == null) {
+      correctedHeaders =
+          database
+              .queryList(
+                  "SELECT content FROM _syncline_migration",
+                  row -> Migration.decode(row.getBytes(0)).getResidualEffects())
+              .stream()
+              .filter(ResidualEffects::isCorrectable)
+              .flatMap(effects -> effects.batches().stream())
+              .map(ResidualBatch::header)
+              .toList();
+    }
+    return correctedHeaders.stream()
+        .anyMatch(header -> header.minClock() <= time.clock() && time.clock() <= header.maxClock());
+  }
+}

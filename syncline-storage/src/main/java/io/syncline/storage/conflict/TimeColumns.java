@@ -1,0 +1,80 @@
+package io.syncline.storage.conflict;
+
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.sqlite.Metadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The columns, such as {@code updated_at}, that a trigger sets to the current time. A lost value of
+ * one is nobody's work.
+ */
+final class TimeColumns {
+  /** Tests a row with the alias {@code entry}. */
+  static final String IS_TIME_COLUMN_SQL =
+      "EXISTS (SELECT 1 FROM _syncline_meta WHERE name = 'time_column:' || entry.table_id || ':' || entry.column_id)";
+
+  private static final Pattern CURRENT_TIME =
+      Pattern.compile(
+          "(?i)current_(time|date)|['\"]now['\"]|(time|date|unixepoch|julianday)\\(('subsec')?\\)");
+
+  private TimeColumns() {}
+
+  /** Call it in the transaction of each migration, after its steps. */
+  static void storeColumns(Database database, Catalog catalog) {
+    database.execute("DELETE FROM _syncline_meta WHERE name GLOB 'time_column:*'");
+    for (SchemaObject object : SchemaObject.readApplicationObjects(database)) {
+      if (object.isTrigger() && !object.isLocal() && object.hasTriggerEvent("UPDATE")) {
+        catalog
+            .findLiveTable(object.tableName())
+            .ifPresent(
+                table -> {
+                  List<String> names = listTimeColumnNames(object, table);
+                  table.getLiveColumns().stream()
+                      .filter(column -> names.contains(SqlText.foldCase(column.name())))
+                      .forEach(
+                          column ->
+                              new Metadata(database)
+                                  .setValue("time_column:" + table.getId() + ":" + column.id(), 1));
+                });
+      }
+    }
+  }
+
+  private static List<String> listTimeColumnNames(SchemaObject trigger, Table table) {
+    List<String> names = new ArrayList<>();
+    for (TokenCursor cursor = trigger.parseSql().skipObjectName(); cursor.hasNext(); ) {
+      if (SqlText.isSameName(cursor.readToken().getName(), table.getName())
+          && cursor.skipIfAt("SET")) {
+        do {
+          List<Token> assignment = cursor.readUntil(",", "FROM", "WHERE", ";");
+          if (isCurrentTime(assignment.subList(1, assignment.size()), table)) {
+            names.add(SqlText.foldCase(assignment.get(0).getName()));
+          }
+        } while (cursor.skipIfAt(","));
+      }
+    }
+    return names;
+  }
+
+  private static boolean isCurrentTime(List<Token> expression, Table table) {
+    return CURRENT_TIME
+            .matcher(expression.stream().map(Token::text).collect(Collectors.joining()))
+            .find()
+        && expression.stream()
+            .noneMatch(
+                token ->
+                    token.matchesAny(".", "SELECT")
+                        || table.getLiveColumns().stream()
+                            .anyMatch(
+                                column -> SqlText.isSameName(column.name(), token.getName())));
+  }
+}

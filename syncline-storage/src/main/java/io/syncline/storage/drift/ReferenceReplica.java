@@ -1,0 +1,150 @@
+package io.syncline.storage.drift;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Subscription;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.batch.CommonHistory;
+import io.syncline.storage.batch.Delivery;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.SchemaInspection;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.TableRows;
+import io.syncline.storage.sqlite.PartitionStore;
+import io.syncline.storage.sqlite.ReplicaFormat;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Another replica of the fleet, or a snapshot, from which a repair reads the replicated values. */
+final class ReferenceReplica implements AutoCloseable {
+  private final Database database;
+  private final Catalog catalog;
+  private final @Nullable CommonHistory history;
+  private final Map<Integer, TableRows> rowsByTable = new HashMap<>();
+
+  private ReferenceReplica(Database database, Catalog catalog, @Nullable CommonHistory history) {
+    this.history = history;
+    this.database = database;
+    this.catalog = catalog;
+  }
+
+  /** Returns a reference without tables, against which every local row is an edit. */
+  static ReferenceReplica createEmpty() {
+    return new ReferenceReplica(Database.createInMemory(), Catalog.EMPTY, null);
+  }
+
+  /** Opens one read snapshot of {@code file}, after checking that it can serve {@code site}. */
+  static ReferenceReplica open(Path file, ReplicaSchema site, Predicate<Database> hasOldEditsOf) {
+    Database database = Database.openReadOnly(file);
+    try {
+      database.executeScript("BEGIN");
+      ReplicaFormat.checkFormat(database);
+      ReplicaSchema schema = new ReplicaSchema(database, site.getSiteId(), site.getClock());
+      int commonVersion = Math.min(schema.getVersion(), site.getVersion());
+      if (schema.getSchemaHash(commonVersion) != site.getSchemaHash(commonVersion)) {
+        throw new SynclineException(file + " belongs to another fleet; use a replica of this one");
+      }
+      Subscription subscription = new PartitionStore(site.getDatabase()).getSubscription();
+      if (!new PartitionStore(database).getSubscription().equals(subscription)) {
+        throw new SynclineException(
+            Text.format(
+                "%s holds %s, and this site %s; use a reference with the same subscription",
+                file, new PartitionStore(database).getSubscription(), subscription));
+      }
+      if (new Outbox(database, site.getSiteId(), site.getClock()).getEditCount() > 0
+          || !new SchemaInspection(database, schema.getCatalog()).getDrift().isEmpty()) {
+        throw new SynclineException(
+            file + " has unsent edits or schema drift; sync that site first");
+      }
+      if (schema.getVersion() < site.getVersion()) {
+        throw new SynclineException(
+            Text.format(
+                "%s has schema version %d, and this site %d; unpin and sync that site, or use another reference",
+                file, schema.getVersion(), site.getVersion()));
+      }
+      return new ReferenceReplica(
+          database,
+          schema.getCatalog(),
+          new CommonHistory(site.getDatabase(), database, hasOldEditsOf.test(database)));
+    } catch (RuntimeException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  Database getDatabase() {
+    return database;
+  }
+
+  /** Returns the reference's version of the table, live or dropped, or null if {@link #isEmpty}. */
+  @Nullable Table findTable(int tableId) {
+    return catalog.findTable(tableId);
+  }
+
+  boolean isEmpty() {
+    return catalog.getVersion() == 0;
+  }
+
+  /** Returns the row's timestamps and values, unless the reference has no such live table. */
+  Optional<RowState> findRow(int tableId, RowKey key) {
+    return Optional.ofNullable(findTable(tableId))
+        .filter(table -> !table.isDropped())
+        .map(table -> getRows(table).loadValues(key, new RowClocks(database).findClock(table, key)))
+        .map(this::zeroCommonWrites);
+  }
+
+  /**
+   * Returns the site's {@code row} without the timestamps that either replica may have collected.
+   */
+  RowState zeroCommonWrites(RowState row) {
+    return history == null ? row : history.zeroCommonWrites(row);
+  }
+
+  Delivery findDelivery(Timestamp time) {
+    return history == null ? Delivery.DATED : history.findDelivery(time);
+  }
+
+  int getSchemaVersion() {
+    return catalog.getVersion();
+  }
+
+  /**
+   * Passes the keys of the reference's rows that the site's version of {@code table} can look up.
+   */
+  void forEachKey(Table table, Consumer<RowKey> consumer) {
+    Table source = findTable(table.getId());
+    if (source != null && !source.isDropped()) {
+      RowRecovery.forEachKey(
+          database,
+          source,
+          "1",
+          key -> {
+            if (key.getValues().size() <= table.getKeyColumns().size()) {
+              consumer.accept(key);
+            }
+          });
+    }
+  }
+
+  /** Takes a result of {@link #findTable}. */
+  TableRows getRows(Table table) {
+    return rowsByTable.computeIfAbsent(table.getId(), id -> new TableRows(database, table));
+  }
+
+  @Override
+  public void close() {
+    rowsByTable.values().forEach(TableRows::close);
+    database.close();
+  }
+}

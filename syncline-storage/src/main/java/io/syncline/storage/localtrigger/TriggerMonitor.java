@@ -1,0 +1,276 @@
+package io.syncline.storage.localtrigger;
+
+import static io.syncline.storage.localtrigger.TriggerInstrumentation.ENTER_FUNCTION;
+import static io.syncline.storage.localtrigger.TriggerInstrumentation.EXIT_FUNCTION;
+
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StepLimit;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.schema.Diagnostics;
+import io.syncline.storage.schema.ObjectDependencies;
+import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.schema.TableInfo;
+import io.syncline.storage.sqlite.SqlPredicates;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Observes the start and the end of each firing of a local trigger, through SQL functions that it
+ * adds to a temporary copy of the trigger. It applies the {@link StepLimit}, attributes errors, and
+ * skips and lists the firings that have failed before.
+ */
+public final class TriggerMonitor {
+
+  private record MonitoredTrigger(String name, String tableName, boolean canRecurse) {}
+
+  private static final TriggerFiring ALTERNATIVE_FIRING =
+      new TriggerFiring("", "", TriggerFiring.ANY_ROW);
+
+  private final Database database;
+  private final List<MonitoredTrigger> triggers = new ArrayList<>();
+  private final TriggerFailureLog failureLog = new TriggerFailureLog();
+  private final Map<TriggerFiring, String> skippedFirings = new HashMap<>();
+  private final Runnable rollbackListener;
+  private long maxStepCount;
+
+  /** The outermost firing that has started and not ended. */
+  private @Nullable TriggerFiring runningFiring;
+
+  private int runningTriggerIndex;
+
+  public TriggerMonitor(Database database) {
+    this(database, () -> {});
+  }
+
+  /**
+   * {@code rollbackListener} runs after each rollback to a savepoint, which can reload the schema.
+   */
+  TriggerMonitor(Database database, Runnable rollbackListener) {
+    this.database = database;
+    this.rollbackListener = rollbackListener;
+  }
+
+  /** Returns {@code originals} with calls of this monitor. The results must not be committed. */
+  public List<SchemaObject> instrumentTriggers(List<SchemaObject> originals) {
+    if (originals.isEmpty()) {
+      return originals;
+    }
+    ObjectDependencies dependencies =
+        new ObjectDependencies(SchemaObject.readApplicationObjects(database));
+    return originals.stream()
+        .map(trigger -> instrumentTrigger(trigger, dependencies.canRecurse(trigger.parseSql())))
+        .toList();
+  }
+
+  static List<String> listKeyNames(Database database, String tableName) {
+    TableInfo table = TableInfo.readTable(database, tableName);
+    TableInfo keyedTable =
+        table.key().isEmpty()
+            ? table.readAlternativeKeys(database).stream().findFirst().orElse(table)
+            : table;
+    return keyedTable.key().stream().map(TableInfo.IndexColumn::name).toList();
+  }
+
+  private SchemaObject instrumentTrigger(SchemaObject trigger, boolean canRecurse) {
+    if (triggers.isEmpty()) {
+      defineFunctions();
+    }
+    MonitoredTrigger monitored =
+        new MonitoredTrigger(trigger.name(), trigger.tableName(), canRecurse);
+    if (!triggers.contains(monitored)) {
+      triggers.add(monitored);
+    }
+    return TriggerInstrumentation.addMonitorCalls(
+        trigger, triggers.indexOf(monitored), listKeyNames(database, trigger.tableName()));
+  }
+
+  /**
+   * Calls {@code work} in the open transaction, and lists the firings that it skips.
+   *
+   * @throws TriggerFailureException if a trigger fails
+   */
+  public <T> T callMonitored(Supplier<T> work) {
+    if (!triggers.isEmpty()) {
+      maxStepCount = StepLimit.Scope.TRIGGER_FIRING.computeMaxStepCount(database);
+    }
+    try {
+      T result = work.get();
+
+      failureLog.storeFailures(database);
+      return result;
+    } catch (StorageException e) {
+      Optional<TriggerFailure> failure = findFailure(e);
+      if (failure.isPresent()) {
+        throw new TriggerFailureException(List.of(failure.get()), e);
+      }
+      throw e;
+    } finally {
+      skippedFirings.clear();
+      endFiring();
+      failureLog.clearFailures();
+    }
+  }
+
+  /** Like {@link #callMonitored}. */
+  public void runMonitored(Runnable work) {
+    callMonitored(
+        () -> {
+          work.run();
+          return true;
+        });
+  }
+
+  /**
+   * Runs {@code statement}. If a trigger fails, it undoes the statement and returns the failure.
+   */
+  Optional<TriggerFailure> tryStatement(Runnable statement) {
+    try {
+      database.runInTransaction(statement);
+      return Optional.empty();
+    } catch (StorageException e) {
+      Optional<TriggerFailure> failure = findFailure(e);
+      boolean isTransactionLost = e.getSuppressed().length > 0; // The savepoint no longer exists.
+      if (failure.isEmpty() || isTransactionLost) {
+        throw e;
+      }
+      endFiring();
+      rollbackListener.run();
+      return failure;
+    }
+  }
+
+  /**
+   * Runs {@code write}. Each failed attempt defers one more constraint or skips one more trigger.
+   */
+  void writeRow(Runnable write, TransientDuplicates duplicates) {
+    for (Optional<TriggerFailure> failure = tryStatement(write);
+        failure.isPresent();
+        failure = tryStatement(write)) {
+      if (!duplicates.tryDeferConstraint(failure.get())) {
+        skippedFirings.put(failure.get().firing(), failure.get().error());
+      }
+    }
+    skippedFirings.clear();
+    duplicates.finishChange();
+  }
+
+  /** Calls {@code work}, and undoes its writes and the failures that it has listed. */
+  <T> T callAndRollBack(Supplier<T> work) {
+    Runnable failureRestorer = failureLog.saveFailures();
+    List<T> results = new ArrayList<>();
+    database.runAndRollBack(() -> results.add(work.get()));
+    failureRestorer.run();
+    rollbackListener.run();
+    return results.get(0);
+  }
+
+  /**
+   * Like {@link #callAndRollBack}, for an order that is not kept: if it ends the transaction, the
+   * next attempt skips no firing for that.
+   */
+  <T> T callAlternative(Supplier<T> work) {
+    try {
+      return callAndRollBack(work);
+    } catch (StorageException | TriggerFailureException e) {
+      if (e instanceof StorageException error && findFailure(error).isEmpty()) {
+        throw e;
+      }
+      throw new TriggerFailureException(
+          List.of(new TriggerFailure(ALTERNATIVE_FIRING, String.valueOf(e.getMessage()))), e);
+    }
+  }
+
+  /** Returns whether {@link #callAlternative} has ended an earlier attempt. */
+  boolean hasFailedAlternative() {
+    return TriggerRetry.findError(ALTERNATIVE_FIRING) != null;
+  }
+
+  boolean isMonitored(SchemaObject trigger) {
+    return triggers.stream().anyMatch(monitored -> monitored.name().equals(trigger.name()));
+  }
+
+  /**
+   * Lists {@code problem} for all rows of the table of {@code trigger}, unless this transaction
+   * already lists it.
+   */
+  void listTrigger(SchemaObject trigger, String problem) {
+    if (!failureLog.hasFailure(trigger.name())) {
+      failureLog.addFailure(
+          new TriggerFiring(trigger.name(), trigger.tableName(), TriggerFiring.ANY_ROW), problem);
+    }
+  }
+
+  /** Lists the firing of {@code trigger} for the change {@code id}, without skipping it. */
+  void listFiring(SchemaObject trigger, StagedChanges changes, long id, String problem) {
+    if (isMonitored(trigger)) {
+      String rowKey = changes.formatRowKey(id, listKeyNames(database, trigger.tableName()));
+      failureLog.addFailure(
+          new TriggerFiring(trigger.name(), trigger.tableName(), rowKey), problem);
+    }
+  }
+
+  private Optional<TriggerFailure> findFailure(StorageException error) {
+    TriggerFiring firing = runningFiring;
+    if (firing == null) {
+      return Optional.empty();
+    }
+    return database
+        .getStepLimit()
+        .describeOverrun(error)
+        .map(overrun -> "it " + overrun)
+        .or(
+            () ->
+                Optional.of(error)
+                    .filter(StorageException::isStatementError)
+                    .map(Diagnostics::describeError))
+        .map(description -> new TriggerFailure(firing, description));
+  }
+
+  private void defineFunctions() {
+    maxStepCount = StepLimit.Scope.TRIGGER_FIRING.computeMaxStepCount(database);
+    StepLimit stepLimit = database.getStepLimit();
+    SqlPredicates.defineFunction(
+        database,
+        ENTER_FUNCTION,
+        arguments -> startFiring(arguments.getInt(0), arguments.getString(1), stepLimit));
+    SqlPredicates.defineFunction(
+        database,
+        EXIT_FUNCTION,
+        arguments -> {
+          if (arguments.getInt(0) == runningTriggerIndex) {
+            endFiring();
+          }
+          return false;
+        });
+  }
+
+  /** Returns whether the trigger runs. A nested one counts as part of the outermost firing. */
+  private boolean startFiring(int triggerIndex, String rowKey, StepLimit stepLimit) {
+    if (runningFiring != null) {
+      return true;
+    }
+    MonitoredTrigger trigger = triggers.get(triggerIndex);
+    TriggerFiring firing = new TriggerFiring(trigger.name(), trigger.tableName(), rowKey);
+    String error = skippedFirings.getOrDefault(firing, TriggerRetry.findError(firing));
+    if (error != null) {
+      failureLog.addFailure(firing, error);
+      return false;
+    }
+    runningFiring = firing;
+    runningTriggerIndex = triggerIndex;
+    stepLimit.startCounting(StepLimit.Scope.TRIGGER_FIRING, maxStepCount, trigger.canRecurse());
+    return true;
+  }
+
+  private void endFiring() {
+    if (runningFiring != null) {
+      runningFiring = null;
+      database.getStepLimit().stopCounting();
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.sqlite.UpgradeStep;
+import java.util.List;
+
+/**
+ * Adds the {@link OutboxBackup}, the machine's state at each clock event, and whether each
+ * restamping was measured. Those of earlier releases count as estimated.
+ */
+public final class RestampingUpgrade implements UpgradeStep {
+  private static final List<String> MACHINE_COLUMNS =
+      List.of("sleep_millis", "slew_millis", "is_physical");
+
+  @Override
+  public void upgradeDatabase(Database database) {
+    addMissingColumn(database, "_syncline_restamping", "is_measured", " NOT NULL DEFAULT 0");
+    MACHINE_COLUMNS.forEach(name -> addMissingColumn(database, "_syncline_clock_event", name, ""));
+    OutboxBackup.createTable(database);
+  }
+
+  static void addMissingColumn(
+      Database database, String tableName, String columnName, String constraints) {
+    if (database.queryLong(
+            "SELECT 1 FROM pragma_table_info(?) WHERE name = ?", tableName, columnName)
+        == 0) {
+      database.executeScript(
+          "ALTER TABLE " + tableName + " ADD " + columnName + " INTEGER" + constraints);
+    }
+  }
+
+  /** The receiver of a snapshot does not use the sender's restampings or clock events. */
+  @Override
+  public void downgradeSnapshot(Database snapshot) {
+    snapshot.executeScript(
+        """
+        DROP TABLE _syncline_restamping;
+        DROP VIEW IF EXISTS syncline_restamping;
+        CREATE VIEW syncline_restamping AS SELECT
+          datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
+        FROM _syncline_restamping""");
+    RestampLog.createVersion3Table(snapshot);
+    snapshot.executeScript("DROP TABLE _syncline_clock_event; DROP TABLE " + OutboxBackup.TABLE);
+    ClockSamples.createVersion3EventTable(snapshot);
+  }
+}

@@ -1,5 +1,0 @@
-/**
- * The page writer: turns row operations into B-tree edits of tables and indexes, and commits them
- * without SQL. Its entry point is {@link io.syncline.storage.page.PageWriter}.
- */
-package io.syncline.storage.page;

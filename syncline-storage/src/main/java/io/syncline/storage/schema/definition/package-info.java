@@ -1,5 +1,0 @@
-/** Reads a database's schema objects, and collects diagnostics about them. */
-@NullMarked
-package io.syncline.storage.schema.definition;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** Repairs the keys that earlier releases replicated with another type. */
+@NullMarked
+package io.syncline.storage.upgrade;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,2 +1,0 @@
-/** Schedules a replica's write transactions, and checkpoints and restarts its WAL. */
-package io.syncline.storage.wal;

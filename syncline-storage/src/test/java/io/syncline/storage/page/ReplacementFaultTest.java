@@ -1,8 +1,0 @@
-package io.syncline.storage.page;
-
-class ReplacementFaultTest extends PageWriterFaultTest {
-  @Override
-  LedgerMerge createMerge() {
-    return new LedgerReplacement();
-  }
-}

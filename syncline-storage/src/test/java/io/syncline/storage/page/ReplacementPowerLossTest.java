@@ -1,8 +1,0 @@
-package io.syncline.storage.page;
-
-class ReplacementPowerLossTest extends PageWriterPowerLossTest {
-  @Override
-  LedgerMerge createMerge() {
-    return new LedgerReplacement();
-  }
-}

@@ -1,0 +1,2 @@
+/** Creates a site from its credentials and a snapshot. */
+package io.syncline.sync.bootstrap;

@@ -1,0 +1,146 @@
+package io.syncline.sync.client;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.BatchClockRanges;
+import io.syncline.storage.batch.MissingWriteDetector;
+import io.syncline.storage.batch.QuarantinedBatchStore;
+import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.collection.BatchReconstruction;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.LoggedBatch;
+import io.syncline.storage.log.StreamIds;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.sync.control.FleetView;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Queues for the fleet's quarantine each edit that a {@link ReplicaRebuild} removes, unless the
+ * site applies it again from its sealed batches or from a trusted stream of its log. Use an
+ * instance once, on the replica's worker.
+ */
+final class RemovedEditQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RemovedEditQueue.class);
+
+  private final Replica replica;
+  private final Database snapshot;
+  private final Catalog snapshotCatalog;
+  private final UnverifiedBatches unverified;
+  private final UnverifiedBatches.Sender sender;
+
+  /**
+   * Per author, {@code minClock} by {@code maxClock} of each batch that is retained or reported.
+   */
+  /** The batches that are logged, sealed, held or reported. */
+  private final BatchClockRanges knownClocks = new BatchClockRanges();
+
+  RemovedEditQueue(Replica replica, Database snapshot, Clock clock) {
+    this.replica = replica;
+    this.snapshot = snapshot;
+    snapshotCatalog = new ReplicaSchema(snapshot, replica.getSiteId(), clock).getCatalog();
+    unverified = new UnverifiedBatches(replica.getDatabase());
+    sender = new UnverifiedBatches.Sender(replica.getSiteId(), replica.getSchema(), clock);
+  }
+
+  void reportEdits(StreamLog log, FleetView view) {
+    VersionVector snapshotVector = new VersionVector(new AppliedBatches(snapshot).getVector());
+    Map<Hash, Batch> heldBatches = new TreeMap<>();
+    new QuarantinedBatchStore(replica.getDatabase())
+        .listBatches()
+        .forEach(batch -> heldBatches.put(batch.hash(), batch));
+    for (Interval interval : log.getLogStartOffsets().listMissing(log.getHeads())) {
+      boolean isDistrusted = view.isDistrusted(StreamIds.getDepotId(interval.streamId()));
+      long startOffset =
+          isDistrusted
+              ? 0
+              : Math.min(interval.endOffset(), snapshotVector.getOffset(interval.streamId()));
+      BatchCursor cursor =
+          log.getReader()
+              .openBatchCursor(
+                  List.of(interval.skipTo(Math.max(interval.startOffset(), startOffset))));
+      for (LoggedBatch logged = cursor.readNextBatch();
+          logged != null;
+          logged = cursor.readNextBatch()) {
+        try {
+          Batch batch = Batch.decode(logged.encoded());
+          heldBatches.remove(batch.hash());
+          if (isDistrusted || startOffset < interval.startOffset()) {
+            reportBatch(batch); // A stream that does not continue the snapshot is discarded too.
+          }
+          knownClocks.addBatch(batch);
+        } catch (MalformedDataException e) {
+          logMalformedBatch(e);
+        }
+      }
+    }
+    heldBatches.values().forEach(this::reportBatch);
+    if (!snapshotVector.listMissing(new VersionVector(replica.getAppliedVector())).stream()
+        .allMatch(log::containsInterval)) {
+      reportUnloggedWrites();
+    }
+  }
+
+  private void reportUnloggedWrites() {
+    replica.getSealedBatches().listBatches(0, Integer.MAX_VALUE).forEach(knownClocks::addBatch);
+    new QuarantinedBatchStore(snapshot).forEachBatch(knownClocks::addBatch);
+    // An interrupted rebuild has reported these, and then deleted them from the log.
+    unverified.listBatches().stream()
+        .filter(batch -> !UnverifiedBatches.isReconstructed(batch))
+        .forEach(knownClocks::addBatch);
+    Map<Integer, Long> snapshotClocks = new AppliedBatches(snapshot).getMaxClocks();
+    MissingWriteDetector missingWrites = new MissingWriteDetector(snapshot, snapshotCatalog);
+    try (Database previous = Database.openReadOnly(replica.getDatabase().getFile())) {
+      BatchReconstruction reconstruction =
+          new BatchReconstruction(
+              previous,
+              replica.getSchema(),
+              (table, row) -> {
+                List<Timestamp> missingTimes =
+                    BatchReconstruction.listWriteTimes(
+                        missingWrites.selectMissingWrites(table.getId(), row));
+                return time ->
+                    (time.clock() > snapshotClocks.getOrDefault(time.siteId(), 0L)
+                            || missingTimes.contains(time))
+                        && !knownClocks.containsWrite(table, row.key(), time);
+              },
+              this::reportBatch);
+      previous.callInSnapshot(
+          () -> {
+            reconstruction.encodeBatches();
+            return true;
+          });
+    }
+  }
+
+  private void reportBatch(Batch batch) {
+    try {
+      if (!replica.getSealedBatches().containsBatch(batch)
+          && !new QuarantinedBatchStore(snapshot).contains(batch.hash())
+          && !new UnverifiedBatches(snapshot).isApplied(batch, snapshotCatalog)) {
+        unverified.reportBatch(batch, sender);
+      }
+    } catch (MalformedDataException e) {
+      logMalformedBatch(e);
+    }
+  }
+
+  private static void logMalformedBatch(MalformedDataException failure) {
+    LOGGER.warn(
+        "a revoked depot sent a batch that no honest site can have sealed: {}",
+        failure.getMessage());
+  }
+}

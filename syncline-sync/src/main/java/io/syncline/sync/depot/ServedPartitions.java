@@ -1,0 +1,79 @@
+package io.syncline.sync.depot;
+
+import io.syncline.core.partition.Subscription;
+import io.syncline.storage.log.StreamHead;
+import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.PartitionRecords;
+import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.wire.CompactVector;
+import io.syncline.sync.protocol.wire.Hello;
+import io.syncline.sync.security.SiteIdentity;
+import io.syncline.sync.wire.VectorCodec;
+import java.util.List;
+
+/**
+ * The partitions that a depot sends on one connection: those that the peer both holds and may
+ * receive.
+ */
+final class ServedPartitions {
+  private final NodeServices services;
+  private final SiteIdentity peer;
+  private final Subscription signed;
+  private final Subscription served;
+  private final List<Long> receiptStreamIds;
+  private boolean isOutdated;
+
+  ServedPartitions(NodeServices services, SiteIdentity peer, Hello hello) {
+    this.services = services;
+    this.peer = peer;
+    signed = services.getSubscription(peer);
+    served =
+        signed.intersectWith(PartitionRecords.decodeSubscription(hello.getPartitionNamesList()));
+    receiptStreamIds = hello.getReceiptStreamIdsList();
+  }
+
+  boolean isAll() {
+    return served.isAll();
+  }
+
+  /** Returns whether headquarters has changed the peer's subscription since the handshake. */
+  boolean isOutdated() {
+    // It stays set if the change is undone, because the session has omitted entries meanwhile.
+    isOutdated |= !signed.equals(services.getSubscription(peer));
+    return isOutdated;
+  }
+
+  VersionVector restrictVector(VersionVector vector) {
+    return vector.restrictTo(served);
+  }
+
+  /** A stream that the log's heads lack has no known partition, and is not served. */
+  boolean containsStream(long streamId) {
+    if (served.isAll()) {
+      return true;
+    }
+    StreamHead head = services.getLog().getHeads().getHead(streamId);
+    return head.offset() > 0 && served.contains(head.partitionId());
+  }
+
+  /**
+   * Returns the part of {@code vector} by which the peer judges its batches in partitions that it
+   * has left.
+   */
+  VersionVector selectReceiptStreams(VersionVector vector) {
+    VersionVector selected = new VersionVector();
+    receiptStreamIds.forEach(streamId -> selected.setHead(vector.getHead(streamId)));
+    return selected;
+  }
+
+  /**
+   * Encodes the served streams of {@code replicated}, and those of {@link #selectReceiptStreams}.
+   */
+  CompactVector encodeReplicated(VersionVector replicated) {
+    CompactVector.Builder encoded =
+        VectorCodec.encodeCompact(restrictVector(replicated)).toBuilder();
+    VersionVector explicit = VectorCodec.decodeVector(encoded.getExplicit());
+    explicit.advanceTo(selectReceiptStreams(replicated));
+    return encoded.setExplicit(VectorCodec.encodeHeads(explicit.listHeads())).build();
+  }
+}

@@ -1,0 +1,63 @@
+package io.syncline.sync.enrollment;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Partitions;
+import io.syncline.core.partition.Subscription;
+import io.syncline.core.util.Text;
+import io.syncline.storage.sqlite.PartitionStore;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.security.Role;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Validates the partitions and subscriptions that headquarters is asked to sign. */
+public final class PartitionChecks {
+  private PartitionChecks() {}
+
+  public static void checkPartitioned(FleetView view) {
+    if (!view.isPartitioned()) {
+      throw new SynclineException(
+          "this fleet has no partition column; only 'syncline init --partition-column' creates a fleet with one (see docs/partitions.md)");
+    }
+  }
+
+  static void checkRole(String siteName, Role role) {
+    if (role.isDepot()) {
+      throw new SynclineException(
+          Text.format(
+              "'%s' cannot have a subscription: only a device can, and depots hold all partitions",
+              siteName));
+    }
+  }
+
+  /** Fails unless the fleet has each partition of {@code subscription}. */
+  static void checkSubscription(Subscription subscription, FleetView view) {
+    Set<String> knownNames = view.getPartitionRecords().getNames();
+    for (String name : subscription.getNames()) {
+      checkPartitioned(view);
+      if (!knownNames.contains(name)) {
+        Partitions.checkName(name);
+        throw new SynclineException(
+            Text.format(
+                "the fleet has no partition '%s'; %s",
+                name,
+                knownNames.stream()
+                    .filter(name::equalsIgnoreCase)
+                    .findFirst()
+                    .map(similar -> "names are case-sensitive, and it has '" + similar + "'")
+                    .orElse(
+                        "'syncline partition list' shows the names, and 'syncline partition add' adds one")));
+      }
+    }
+  }
+
+  /** Returns those of {@code names} that the fleet lacks, and fails if it cannot have them. */
+  static List<String> selectNewNames(List<String> names, FleetView view) {
+    checkPartitioned(view);
+    Set<String> allNames = new TreeSet<>(view.getPartitionRecords().getNames());
+    List<String> newNames = names.stream().filter(allNames::add).toList();
+    PartitionStore.checkNames(allNames);
+    return newNames;
+  }
+}

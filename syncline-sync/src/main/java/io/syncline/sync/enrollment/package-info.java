@@ -1,0 +1,5 @@
+/** Issues the records that only headquarters may sign. */
+@NullMarked
+package io.syncline.sync.enrollment;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,2 +1,0 @@
-/** Creates a site from its credentials and a snapshot. */
-package io.syncline.sync.join;

@@ -1,0 +1,64 @@
+package io.syncline.sync.site;
+
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.snapshot.TransferProgress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Carries the {@linkplain ShadowFiles shadow replicas} in a backup. No other site has them. */
+final class ShadowEntries {
+  private static final String ENTRY_PREFIX = "shadow-";
+
+  /** The pattern keeps an extracted entry inside its directory. */
+  private static final Pattern ENTRY_NAME =
+      Pattern.compile(ENTRY_PREFIX + "V[0-9]+-[0-9a-f]{8}\\.db");
+
+  private ShadowEntries() {}
+
+  /** Call after {@code data.db} is copied: a shadow may be ahead of it, but not behind. */
+  static void addEntries(ArchiveWriter writer, SiteLayout layout, Path scratchDirectory)
+      throws IOException {
+    for (Path file : listFiles(layout.getShadowDirectory())) {
+      String name = ENTRY_PREFIX + file.getFileName();
+      Path copy = scratchDirectory.resolve(name);
+      try (InputStream input = Files.newInputStream(file)) {
+        Files.copy(input, copy); // A correction can replace the file meanwhile.
+      } catch (NoSuchFileException e) {
+        continue; // The shadow has just expired.
+      }
+      writer.addFile(name, copy);
+      Files.delete(copy);
+    }
+  }
+
+  static void extractEntries(ArchiveReader reader, SiteLayout layout) throws IOException {
+    while (ENTRY_NAME.matcher(reader.getNextName()).matches()) {
+      Path directory = Files.createDirectories(layout.getShadowDirectory());
+      Path copy = directory.resolve(reader.getNextName());
+      Path file = directory.resolve(reader.getNextName().substring(ENTRY_PREFIX.length()));
+      reader.extractFile(reader.getNextName(), copy, TransferProgress.NONE);
+      DurableFiles.publishFile(copy, file);
+    }
+  }
+
+  /** Replaces the shadows of {@code target} with those of {@code source}. */
+  static void moveFiles(SiteLayout source, SiteLayout target) throws IOException {
+    for (Path file : listFiles(source.getShadowDirectory())) {
+      DurableFiles.publishFile(
+          file, Files.createDirectories(target.getShadowDirectory()).resolve(file.getFileName()));
+    }
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    return Files.isDirectory(directory)
+        ? DurableFiles.listDirectory(directory).stream()
+            .filter(file -> ENTRY_NAME.matcher(ENTRY_PREFIX + file.getFileName()).matches())
+            .toList()
+        : List.of();
+  }
+}

@@ -1,0 +1,279 @@
+"""Black-box driver for the reproductions: uses only the documented command line and data.db."""
+
+import contextlib
+import glob
+import json
+import os
+import shutil
+import signal
+import socket
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
+HEADQUARTERS = "hq"
+ISOLATED_EXIT_CODE = 5
+PORT_RESERVATIONS: list[socket.socket] = []
+
+
+class PromiseViolation(Exception):
+    """The product broke a promise."""
+
+
+class SetupError(Exception):
+    """A step that the scenario needs failed, so the run proves nothing."""
+
+
+class MissingPrerequisite(Exception):
+    """The machine or the checkout cannot run the scenario."""
+
+
+def check_equal(actual: object, expected: object, description: str) -> None:
+    if repr(actual) != repr(expected):
+        raise PromiseViolation(f"{description}: expected {expected!r}, got {actual!r}")
+
+
+def check_true(condition: bool, description: str) -> None:
+    if not condition:
+        raise PromiseViolation(description)
+
+
+def get_free_address() -> str:
+    """Reserve a port until this process exits.
+
+    Linux assigns a bound port to no other socket, but lets a server with SO_REUSEADDR listen on it.
+    """
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    PORT_RESERVATIONS.append(reservation)
+    return f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+def get_class_path(launcher: Path = LAUNCHER) -> str:
+    """The libraries of `launcher`, which is a checkout's ./syncline or an installation's bin/syncline."""
+    directory = launcher.resolve().parent
+    return str(directory.parent / "lib/*" if directory.name == "bin" else directory / "build/runtime/lib/*")
+
+
+def get_skewed_environment(offset: str) -> dict[str, str]:
+    """Environment that shifts only the wall clock by `offset`, such as '+2h'."""
+    libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    if not libraries:
+        raise SetupError("libfaketime is missing: install Debian's faketime")
+    return os.environ | {
+        "LD_PRELOAD": libraries[0],
+        "FAKETIME": offset,
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    }
+
+
+class Fleet:
+    """Headquarters plus any depots and devices, each a real process or directory under `root`."""
+
+    def __init__(self, root: Path) -> None:
+        self.root = root
+        self.launcher = LAUNCHER
+        self.environment: dict[str, str] | None = None  # Default for every command and server.
+        self.addresses = {HEADQUARTERS: get_free_address()}
+        self.servers: dict[str, subprocess.Popen[bytes]] = {}
+        self.devices: list[str] = []
+        self.schema_version = 0
+        (root / "migrations").mkdir()
+
+    def run_command(
+        self,
+        command: str,
+        site: str,
+        *arguments: object,
+        expected_code: int | None = 0,
+        environment: dict[str, str] | None = None,
+    ) -> subprocess.CompletedProcess[str]:
+        result = subprocess.run(
+            [self.launcher, command, self.root / site, *map(str, arguments)],
+            text=True,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            env=environment or self.environment,
+            timeout=900,
+        )
+        if expected_code is not None and result.returncode != expected_code:
+            raise SetupError(f"{command} {site}: exit {result.returncode}: {' '.join(result.stderr.split())[-400:]}")
+        return result
+
+    def start_headquarters(self, schema_sql: str = "", base_database: Path | None = None) -> None:
+        if base_database is None:
+            base_database = self.root / "base.db"
+            with contextlib.closing(sqlite3.connect(base_database)) as connection:
+                connection.executescript(schema_sql)
+        self.run_command("init", HEADQUARTERS, "--from", base_database)
+        self.schema_version = 1
+        self.start_server(HEADQUARTERS)
+
+    def start_server(self, site: str, *arguments: str, environment: dict[str, str] | None = None) -> None:
+        with open(self.root / f"{site}.log", "ab") as log_file:
+            self.servers[site] = subprocess.Popen(
+                [self.launcher, "serve", self.root / site, "--listen", self.addresses[site], *arguments],
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                start_new_session=True,
+                env=environment or self.environment,
+            )
+        host, port = self.addresses[site].split(":")
+
+        def is_listening() -> bool:
+            with socket.socket() as probe:
+                return probe.connect_ex((host, int(port))) == 0
+
+        wait_until(is_listening, f"{site} listens")
+
+    def kill_server(self, site: str) -> None:
+        process = self.servers.pop(site)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+    def join_site(self, site: str, role: str) -> None:
+        credentials = self.root / f"{site}.credentials"
+        self.run_command(
+            "enroll",
+            HEADQUARTERS,
+            "--name",
+            site,
+            "--role",
+            role,
+            "--depot",
+            self.addresses[HEADQUARTERS],
+            "--output",
+            credentials,
+        )
+        self.run_command("join", site, "--credentials", credentials)
+
+    def add_devices(self, *sites: str) -> None:
+        for site in sites:
+            self.join_site(site, "device")
+            self.devices.append(site)
+
+    def add_depot(self, site: str) -> None:
+        self.join_site(site, "depot")
+        self.addresses[site] = get_free_address()
+        self.start_server(site)
+
+    def publish_migration(self, sql: str) -> None:
+        self.schema_version += 1
+        (self.root / f"migrations/V{self.schema_version}__change.sql").write_text(sql)
+        self.run_command("migrate", HEADQUARTERS, self.root / "migrations", "--yes")
+
+    def check_migration_refused(self, sql: str, expected_text: str) -> None:
+        path = self.root / f"migrations/V{self.schema_version + 1}__change.sql"
+        path.write_text(sql)
+        result = self.run_command("migrate", HEADQUARTERS, path.parent, "--yes", expected_code=None)
+        path.unlink()
+        outcome = (result.returncode, expected_text in result.stderr, self.get_status(HEADQUARTERS)["schema_version"])
+        check_equal(outcome, (1, True, self.schema_version), f"exit code, reason and version ({result.stderr})")
+
+    def publish_with_key_policy(self, sql: str, *policies: str) -> None:
+        """Check that `migrate` refuses the keys that `sql` assigns, and publish it with the pragmas that it offers."""
+        self.check_migration_refused(sql, f"'{policies[0]}'")
+        self.publish_migration("".join(f"PRAGMA syncline_keys = '{policy}';" for policy in policies) + sql)
+
+    def sync_device(self, site: str, depot: str = HEADQUARTERS) -> None:
+        self.run_command("sync", site, "--depot", self.addresses[depot])
+
+    def sync_when_connected(self, site: str, depot: str = HEADQUARTERS) -> None:
+        """Sync right after a peer of `depot` has started. Repeats only a complete round with an isolated depot."""
+
+        def has_synced_with_connected_depot() -> bool:
+            result = self.run_command("sync", site, "--depot", self.addresses[depot], expected_code=None)
+            if result.returncode not in (0, ISOLATED_EXIT_CODE):
+                raise SetupError(f"sync {site}: exit {result.returncode}: {result.stderr}")
+            return result.returncode == 0
+
+        wait_until(has_synced_with_connected_depot, f"{depot} reaches another depot")
+
+    def sync_all(self, depot: str = HEADQUARTERS) -> None:
+        for _ in range(2):
+            with ThreadPoolExecutor(8) as executor:
+                list(executor.map(lambda site: self.sync_device(site, depot), self.devices))
+
+    def get_status(self, site: str) -> dict[str, object]:
+        return json.loads(self.run_command("status", site, "--json").stdout)
+
+    def open_database(self, site: str) -> contextlib.closing[sqlite3.Connection]:
+        return contextlib.closing(sqlite3.connect(self.root / site / "data.db", timeout=60, isolation_level=None))
+
+    def execute_sql(self, site: str, sql: str) -> None:
+        with self.open_database(site) as connection:
+            connection.executescript(sql)
+        time.sleep(0.02)  # The next edit, at any site, gets a later wall time.
+
+    def query_rows(self, site: str, sql: str) -> list[tuple[object, ...]]:
+        with self.open_database(site) as connection:
+            return connection.execute(sql).fetchall()
+
+    def check_all_devices(self, sql: str, expected_rows: list[tuple[object, ...]]) -> None:
+        for site in self.devices:
+            check_equal(self.query_rows(site, sql), expected_rows, f"{site}: {sql}")
+
+    def copy_site(self, source: str, target: str) -> None:
+        shutil.rmtree(self.root / target, ignore_errors=True)
+        shutil.copytree(
+            self.root / source,
+            self.root / target,
+            ignore=lambda directory, names: [n for n in names if Path(directory, n).is_socket()],
+        )
+
+
+def wait_until(condition: Callable[[], bool], description: str, timeout_s: float = 60) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not condition():
+        if time.monotonic() > deadline:
+            raise SetupError(f"timeout after {timeout_s} s: {description}")
+        time.sleep(0.1)
+
+
+def get_previous_launcher(release: str = "0.1.0") -> Path:
+    """The launcher of an earlier `release`, from tests/system/build-releases or the directory SYNCLINE_RELEASES."""
+    directory = Path(os.getenv("SYNCLINE_RELEASES", Path(__file__).resolve().parents[2] / "build/releases"))
+    launcher = directory.absolute() / release / "syncline"
+    if not launcher.exists():
+        raise MissingPrerequisite(
+            f"{launcher} does not exist; run tests/system/build-releases in a clone with full history"
+        )
+    return launcher
+
+
+def run_scenario(scenario: Callable[[Fleet, bool], None]) -> None:
+    """Call scenario(fleet, is_control). Exit 0 if the promise holds, 1 if it is broken and 2 if the setup failed."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    root = Path(tempfile.mkdtemp(prefix="repro-"))
+    fleet = Fleet(root)
+    try:
+        scenario(fleet, "--control" in sys.argv)
+        print("HOLDS")
+    except PromiseViolation as violation:
+        print("BROKEN:", " ".join(str(violation).split()))
+        sys.exit(1)
+    except MissingPrerequisite as error:
+        print("SKIPPED:", error)
+        sys.exit(2)
+    except Exception as error:
+        traceback.print_exc()
+        print("SETUP ERROR:", " ".join(str(error).split()))
+        sys.exit(2)
+    finally:
+        for site in list(fleet.servers):
+            fleet.kill_server(site)
+        if "--keep" in sys.argv:
+            print("kept", root, file=sys.stderr)
+        else:
+            shutil.rmtree(root, ignore_errors=True)

@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""SCHEMA-5: a migration's INSERT must skip a duplicate under OR IGNORE and under ON CONFLICT DO NOTHING.
+
+Trigger: two sites have inserted another value concurrently, so headquarters has one unrelated UNIQUE violation.
+"""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, run_scenario, wait_until
+
+SCHEMA_SQL = """
+CREATE TABLE part(id INTEGER PRIMARY KEY, serial TEXT UNIQUE);
+INSERT INTO part VALUES (1, 'A'), (2, 'B');
+"""
+
+
+def insert_duplicates_in_migration(fleet: Fleet, is_control: bool) -> None:
+    fleet.start_headquarters(SCHEMA_SQL)
+    fleet.add_devices("a", "b")
+    fleet.execute_sql("a", "INSERT INTO part VALUES (3, 'X')")
+    fleet.execute_sql("b", f"INSERT INTO part VALUES (4, '{'Y' if is_control else 'X'}')")
+    fleet.sync_all()
+    wait_until(lambda: fleet.query_rows("hq", "SELECT count(*) FROM part") == [(4,)], "hq has 4 rows")
+    fleet.publish_migration(
+        "INSERT INTO part VALUES (7, 'A') ON CONFLICT DO NOTHING; INSERT OR IGNORE INTO part VALUES (8, 'B');"
+    )
+    fleet.sync_all()
+    fleet.check_all_devices("SELECT * FROM part WHERE serial < 'X' ORDER BY id", [(1, "A"), (2, "B")])
+
+
+run_scenario(insert_duplicates_in_migration)

@@ -1,0 +1,13 @@
+#!/usr/bin/env python3
+"""P5: a laptop boots fast and writes a snapshot. After the correction, its second snapshot gives no advantage."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import run_scenario
+from support.clocks import recover_old_snapshot
+
+run_scenario(
+    lambda fleet, is_control: recover_old_snapshot(fleet, is_control, boots_with_error=True, corrects_clock=True)
+)

@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""UPGRADE-1: a command of the new release must refuse while a JDBC connection of release 0.1.0 is open."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, LAUNCHER, SetupError, check_equal, get_previous_launcher, run_scenario
+from support.recovery import JOB_SQL, start_driver_client
+
+
+def upgrade_beside_connection(fleet: Fleet, is_control: bool) -> None:
+    fleet.launcher = get_previous_launcher()
+    fleet.start_headquarters(JOB_SQL)
+    fleet.add_devices("a")
+    with start_driver_client(fleet, "a", fleet.launcher) as client:
+        client.stdin.write("UPDATE job SET price = 11 WHERE id = 1\n")
+        if client.stdout.readline() != "ok\n":
+            raise SetupError("the UPDATE through the previous driver failed")
+        if is_control:
+            client.communicate()
+        fleet.launcher = LAUNCHER
+        result = fleet.run_command("status", "a", expected_code=None)
+    check_equal(result.returncode, 0 if is_control else 1, "exit code of the first command")
+
+
+run_scenario(upgrade_beside_connection)
