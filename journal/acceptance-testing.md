@@ -23,7 +23,7 @@ No run lost an edit or diverged. One stopped a site's sync permanently.
 | `join` succeeded with a clock two hours fast | It ignored the depot's refusal | Exit code 3 |
 | `snapshot` always failed on a depot with continuous local writes | It needed a moment with an empty outbox | It downloads the snapshot from a serving depot |
 | A key and 1,000 other columns were refused | The limit of 1,000 included the key | The limit is 1,024 |
-| Each `status` took 0.6 s longer with two million unsent edits | It counted the whole outbox | It counts from a [checkpoint](../docs/capture.md#the-outbox) |
+| Each `status` took 0.6 s longer with two million unsent edits | It counted the whole outbox | It counts from a [checkpoint](../docs/internals/capture.md#the-outbox) |
 | Concurrent commands sometimes printed a stack trace | sqlite-jdbc races to delete old native libraries, and logs it | That logger is off |
 | A short transfer printed `push 0 B of 88 B` and nothing more | The first progress line had no delay | It has one |
 

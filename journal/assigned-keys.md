@@ -33,7 +33,7 @@ The site id takes 18 of 63 bits. The other 45 trade clone collisions against exh
 | **Follow the clock at 8,192 a second, with a random step; plus one only on the same connection** | Chosen: 17 billion separate inserts per table at worst, and time separates clones normally |
 
 A clone is always a new connection, so it cannot take the plus-one path first. That path also lets bulk inserts skip the
-marker. The measured collision rates in [the capture page](../docs/capture.md#assigned-keys) match the calculation.
+marker. The measured collision rates in [the capture page](../docs/internals/capture.md#assigned-keys) match the calculation.
 
 ## A counter that a deleted row exhausted
 

@@ -79,3 +79,58 @@ without `invokedynamic` together took an idle sync from 639 to 599 ms (means of 
 JVM, picocli and the site's keys, 0.15 s to open the replica and connect, 0.55 s for the seal's encoding and the
 migrations, side by side and mostly interpreted, and 0.35 s to commit the seal and to hash and decompress the
 backlog. A warm process needs about a third of that.
+
+## JDK 25, its AOT cache, and the heap
+
+These are runs of a cold `sync` with 495,000 edits on a 690 MB replica, alternating, with four processors declared to the JVM.
+The machine was shared, at a load average of about 15 on 32 cores. The AOT cache was trained by the same commands as the class-data archive.
+
+| Option, each by itself | Seconds until the result | CPU time in user mode |
+|---|---|---|
+| JDK 17, as shipped | 2.67, 2.52, 2.66 | 7.1, 6.7, 7.4 |
+| C1 only | 2.46, 2.95, 2.42 | 6.2, 7.1, 6.4 |
+| JDK 25 with the class-data archive | 2.60, 2.63, 2.61 | 7.3, 7.3, 6.9 |
+| JDK 25 with an AOT cache | 2.67, 3.36, 2.65 | 7.6, 8.1, 7.6 |
+| `-Xms400m -Xmn128m`, against 2.43 and 2.89 s in its two runs | 2.61, 2.70 | 6.9, 7.3 |
+
+An earlier experiment had suggested that the AOT cache saves a fifth. Against the archive it saves nothing, so it was not adopted.
+Of about 9 CPU seconds, the merge's threads and the replica's take 5.1, C1 1.3, and the collector 0.95.
+
+## The first large sync of a watcher
+
+A laptop's application has usually been running offline before it reconnects, so its JVM is started but has compiled none of the merge.
+The benchmark hid that, because it discarded the first run. Its variant `watch` now starts the shipped process offline and times its first round.
+
+The workload is that of the previous section, on the shared machine at a load average of about 45. Wall time varied by a factor of two, so compare the CPU time.
+
+| Option | CPU seconds of the round | Of which C2 | Seconds | CPU seconds before it |
+|---|---|---|---|---|
+| No warm-up | 12.5, 10.9 | 2.8, 2.9 | 3.5, 4.2 | 3.6, 3.4 |
+| **Twelve merges of a synthetic backlog while idle** | 5.9, 6.0 | 1.4, 0.7 | 2.5, 2.9 | 13.5, 13.7 |
+| The same without uncommon traps (`PerMethodTrapLimit=0`) | 5.7, 6.0 | 1.3, 0.6 | 1.6, 2.5 | 13.4, 12.9 |
+| The same with `CompileThresholdScaling=0.3` | 6.5, 6.6 | 1.8, 1.7 | 1.5, 3.1 | 16.1, 14.9 |
+
+The guess that the real rows would hit many uncommon traps was wrong, so no JVM option changed. A backlog made of the site's own schema was not built:
+it would need valid values for arbitrary constraints. The goal of a few CPU seconds for the warm-up is missed; it takes ten.
+
+The warm-up left 70 MB of garbage in the old generation, and the merge then paused for a full collection of 126 and 214 ms in two runs. The watcher now collects
+afterwards, and two further runs had no such pause. The driver does not, because the heap is its application's.
+
+One run of the whole benchmark, on four cores that other work also used, gave these figures. The baseline took 4.7 s.
+
+| Variant | Seconds | CPU seconds of the round | CPU seconds before it |
+|---|---|---|---|
+| The second sync of a process | 5.2 | 8.3 | |
+| `watch` | 5.7 | 8.2 | 18.8 |
+| `watch_writer`, whose slowest save took 563 ms | 6.2 | 10.0 | 18.8 |
+| `watch_default_jvm`, which reached 1,032 MB | 5.1 | 13.0 | 31.9 |
+| `cold`, until queryable | 9.3 | | |
+
+**What remains.** In one trace of 1.7 s, the merge's threads started after 0.7 s: 0.2 s for TLS and control records, which the warm-up does not run, 0.05 s for
+the seal, 0.27 s for the migrations and 0.15 s to read the backlog. Warming the protocol would take a depot on a listening socket in the user's application.
+
+## Delegating a round
+
+The `sync` command passes its round to a watcher through files. A socket file would break tools that copy a site's directory, and a TCP port would need authentication.
+Only complete rounds are reported that way. The command repeats any other, so its errors and exit codes need no encoding, but an unreachable depot is tried twice.
+One delegated run took 2.1 s from the command's start to its exit; cold runs, which were not alternated with it, took 2.4 to 2.9 s until their result.

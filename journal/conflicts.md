@@ -71,6 +71,10 @@ that from a duplicate key. The INSERT now names the latest invisible write that 
 write, the kind is `deleted`; if it is later, `undetermined`. A flag for "this change is a snapshot" was rejected: it
 would have made every such conflict undetermined.
 
+That name is one tick after the write, so a row clock never took over the exact time from a third site that had replaced the write knowingly.
+A snapshot then kept a `deleted` conflict that the batches would have removed (simulator seed 5100032). The exact time now replaces that name.
+The entry still stays if the site has merged that INSERT before the snapshot, which examines only rows whose clock has a write of the site. The listed write did lose to the DELETE.
+
 ## Two copies of one site
 
 Copies that follow one fast clock write equal timestamps, and the greater value wins. That loss is now listed on both copies.
@@ -78,6 +82,16 @@ Copies that follow one fast clock write equal timestamps, and the greater value 
 One case cannot be listed from timestamps. Copies write `x` and `y` at time `t`, a third site replaces `y`, and the copy with `x`
 receives that third write first. It names `t`, exactly as if it had replaced `x`, and the table then loses `x`. Giving copies different
 timestamps would make a restored outbox count twice. Both copies still report that their credentials are shared.
+
+A DELETE had a rule of its own: a later INSERT with the same site id cleared it, unless a retained batch proved that another copy had made the INSERT.
+That proof was missing in a snapshot, before the seal and after the batch had expired (conf63). A DELETE now needs the same evidence as any write:
+the INSERT names it, or one batch has folded both. A snapshot has no folds, so a winner that another copy made and a snapshot brought is always `undetermined`.
+
+A file stored the folds only of batches that branch from its own chain. The private replica of a rebuild has no chain, so it listed an INSERT
+that the site itself had deleted (conf64). Every file now stores the folds of each unapplied batch of its site.
+
+Making a folded INSERT name its DELETE would also decide the snapshot case. It was not built: batches of 0.3.0 would still need the rule above.
+`CopiedSiteConflictTest` enumerates the histories of one row under seven deliveries.
 
 ## Values whose clock was collected
 

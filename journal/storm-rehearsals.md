@@ -23,6 +23,8 @@ offline week's clocks were simulated. Each column is one run with its own seed.
 | Slowest save; failed saves | 9.4 s; 8 | 885 ms; 0 | 673 ms; 0 |
 | Contents | Stopped during the checks | ok | ok |
 
+![Backlog times and depot logs of the last run](storm-rehearsals.svg)
+
 The first run put laptops 30 s apart on a machine. They overlapped, and the last ones took minutes; that was the harness.
 
 | Finding | Change |

@@ -50,6 +50,10 @@ writes 1.0 page per edit again. Smaller pages or a longer period remain.
 The CPU profile is flat: 44% merge, 20% checkpoint, 10% signatures, 9% compiler, 8% event loop. After three minutes, on
 a 100 MB replica, the total was 7.6% of a core.
 
+One run of 0.4.0 on a 670 MB replica, under a profiler, wrote 11.9 kB per edit and took 12.6% of a core, with a p99 of 1.57 s. The profile is
+still flat: 32% merge, 24% compilers, 9% event loop, 6% signatures, 6% checkpoint, 3% compaction of row clocks. Without the compilers
+and the signatures it would be 9%, so no single change reaches 5%.
+
 ## A plain client's deferred transactions
 
 Any commit between a client's read and its write fails it at once. One local edit caused three: the seal, the receipt,
