@@ -57,9 +57,10 @@ needs no other region's name. A colliding name is refused.
 expected invariant: no wait for siblings, for the same partition, for the shared one or for another region, and a wait for an unsubscribed
 sibling or predecessor. `simulate --partitioned` runs the simulator's faults with three regions.
 
-One order is not guaranteed. A link below the 64 remembered batches counts as applied if the linking batch is above them. So a subscribed
-site can show a clone's transaction before an earlier one that is in transit, if the clone wrote another region between the two and the other
-copy has sealed over 64 batches since the first.
+A link below the 64 remembered batches first counted as applied if the linking batch was above them. So a subscribed site showed a clone's
+transaction before an earlier one in transit, if the clone had written another region between the two (sync68). Such a link now needs evidence from
+the batch's own branch: the site has applied the predecessor, or another batch that follows it. Without it, the batch is held as after a
+forgotten predecessor, for about ten minutes.
 
 ## For a column outside the key
 

@@ -95,6 +95,27 @@ class PartitionGroupTest extends PartitionTestBase {
         .containsExactly("north 1 done", "north 2 new", "south 1 done", "south 2 new");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {60, 70})
+  void batchOfCloneAwaitsItsEarlierBatchAcrossAnotherPartition(int batchCount) {
+    Replica author = fleet.addSite();
+    fleet.pushSql(author, INSERT_SQL);
+    Replica clone = fleet.cloneSite(author);
+    List<Batch> first = fleet.pushSql(clone, "INSERT INTO job VALUES ('north', 2, 'new')");
+    fleet.pushSql(clone, "INSERT INTO job VALUES ('south', 2, 'new')");
+    for (int index = batchCount; index > 0; index--) {
+      fleet.pushSql(author, "UPDATE job SET state = " + index + " WHERE region = 'north'");
+    }
+    fleet.pushSql(clone, "INSERT INTO job VALUES ('north', 3, 'new')");
+
+    mergeAndReplay(
+        north, fleet.listBatches(north).stream().filter(batch -> !first.contains(batch)).toList());
+    assertThat(listJobs(north)).containsExactly("north 1 1");
+    mergeAndReplay(north, first);
+
+    assertThat(listJobs(north)).containsExactly("north 1 1", "north 2 new", "north 3 new");
+  }
+
   @Test
   void batchOfRestoredSiteAwaitsOnlyTheSubscribedPartOfItsFork() {
     Replica author = fleet.addSite();

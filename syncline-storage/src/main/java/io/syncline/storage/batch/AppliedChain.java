@@ -404,6 +404,12 @@ final class AppliedChain {
           batch.hash(),
           new EntryScope(
               group.partitionId(), Math.min(batch.header().minClock(), batch.header().maxClock())));
+      // The predecessor's segment can be entirely outside the subscription.
+      int predecessorSegmentId = batch.header().segmentLink().predecessorSegmentId();
+      if (predecessorSegmentId != SegmentLink.UNKNOWN_ID
+          && group.predecessorPartitionId() != group.partitionId()) {
+        getSegments().addBatch(predecessorSegmentId, batch.header().getPredecessorHead());
+      }
     }
     if (batch.getSegmentId() != SegmentLink.UNKNOWN_ID) {
       getSegments().addBatch(batch.getSegmentId(), batch.toChainHead());

@@ -1,6 +1,7 @@
 package io.syncline.storage.batch;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.PartitionGroup;
 import io.syncline.core.batch.PartitionGroup.Link;
 import io.syncline.core.codec.Hash;
@@ -11,6 +12,7 @@ import io.syncline.storage.sqlite.PartitionStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -27,8 +29,21 @@ public final class AppliedLinks {
     subscription = new PartitionStore(database).getSubscription();
   }
 
-  /** Returns none at a site with all partitions, where the predecessor implies the heads. */
+  /** Omits the heads below the floor if the predecessor implies them. */
   public Stream<Link> streamUnappliedHeads(Batch batch) {
+    BatchHeader header = batch.header();
+    return streamUnrecordedHeads(batch)
+        .filter(link -> !(isBelowFloor(header.siteId(), link) && followsPredecessor(header)));
+  }
+
+  /** Returns whether the replica awaits the predecessor, or has passed it on the same branch. */
+  private boolean followsPredecessor(BatchHeader header) {
+    return subscription.contains(Objects.requireNonNull(header.group()).predecessorPartitionId())
+        || getChain(header.siteId()).containsPredecessorSegment(header);
+  }
+
+  /** Returns none at a site with all partitions, where the predecessor implies the heads. */
+  Stream<Link> streamUnrecordedHeads(Batch batch) {
     PartitionGroup group = batch.header().group();
     return group == null || subscription.isAll()
         ? Stream.empty()
@@ -66,8 +81,8 @@ public final class AppliedLinks {
   }
 
   /**
-   * A batch below the floor is a duplicate if its segment is remembered, and can be a fork's
-   * otherwise.
+   * A link below the floor is applied if {@code batch} is a duplicate in a remembered segment, and
+   * can be a fork's otherwise.
    */
   private Stream<Link> selectUnapplied(Batch batch, List<Link> links) {
     int authorId = batch.header().siteId();
@@ -75,10 +90,7 @@ public final class AppliedLinks {
         .filter(link -> subscription.contains(link.partitionId()))
         .filter(link -> !getChain(authorId).containsLink(link))
         .filter(
-            link ->
-                !isBelowFloor(authorId, link)
-                    || (batch.header().maxClock() <= getChain(authorId).getFloorClock()
-                        && !getChain(authorId).containsSegmentOf(batch)));
+            link -> !isBelowFloor(authorId, link) || !getChain(authorId).containsSegmentOf(batch));
   }
 
   private AppliedChain getChain(int authorId) {

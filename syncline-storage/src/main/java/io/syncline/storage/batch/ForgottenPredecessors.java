@@ -103,7 +103,7 @@ public final class ForgottenPredecessors {
     }
     if (header.group() != null) {
       AppliedLinks links = new AppliedLinks(database);
-      Stream.concat(links.streamUnappliedHeads(batch), links.streamUnappliedSiblings(batch))
+      Stream.concat(links.streamUnrecordedHeads(batch), links.streamUnappliedSiblings(batch))
           .filter(
               link ->
                   links.isBelowFloor(header.siteId(), link)
