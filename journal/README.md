@@ -1,7 +1,8 @@
 # Design decisions
 
 Each file records one decision: the problem, the options with their numbers, what failed, and the choice. An entry
-describes the code of its time; the [manual](../README.md#documentation) describes the present.
+describes the code of its time; the [manual](../README.md#documentation) describes the present. The commits of 0.4.0 up to its first full storm
+were squashed, so the ids that entries give for them, and the removed alternatives in them, are not in the history.
 
 Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](capture-triggers.md),
 [the stream log](stream-log.md), [late edits](late-edits.md) and [the page merge](page-merge.md).
