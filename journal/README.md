@@ -126,7 +126,6 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Simulator](simulator.md), [its findings](simulator-bugs.md), [at scale](simulated-scale.md) | How does the production code run deterministically under faults? |
 | [Chains of partitions](partition-chains.md) | How are an author's batches ordered across partitions? |
 | [Process checker](process-checker.md) | How are the promises checked on real processes? |
-| [Fault check of corrections](fault-check-0.4.0.md) | Did the first changes for 0.4.0 keep the promises under faults? |
 | Fault checks of [corrections](fault-check-0.4.0.md), the [apply pipeline](fault-check-apply-pipeline.md) and the [speed changes](fault-check-speed.md) | Which promises held in recorded runs under faults, and on which commits? |
 | [Acceptance testing](acceptance-testing.md) | What did use through the command line alone find? |
 | [Benchmark method](benchmark-method.md), and its faults in [aging](aged-benchmark-differs-from-depot.md) and [growth](growth-benchmark-holds-batches.md) | How do the benchmarks get their data, baseline and verdict? |
