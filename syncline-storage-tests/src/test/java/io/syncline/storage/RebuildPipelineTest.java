@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,31 @@ class RebuildPipelineTest {
     assertThat(device.getStatus().pendingEditCount()).isPositive();
   }
 
+  /** Another process seals a batch while the pipeline replays the log. */
+  @ParameterizedTest
+  @CsvSource({
+    "SQL, ALL_TRANSACTIONS",
+    "PAGE, ALL_TRANSACTIONS",
+    "SQL, CONFIRMED_TRANSACTIONS",
+    "PAGE, CONFIRMED_TRANSACTIONS"
+  })
+  void keepsBatchesSealedDuringStaging(WriterMode mode, Scope scope) {
+    device.setWriterMode(mode).setExecutors(StorageExecutors.DIRECT);
+    generateHistory(new Random(7), /* migrates= */ false);
+    try (Replica watcher = Replica.open(device.getDatabase().getFile(), fleet)) {
+      rebuildDevice(
+          scope,
+          () -> {
+            ReplicaFixture.mergeBatches(
+                author, fleet.commitBatch(watcher, "REPLACE INTO job VALUES (60, 'concurrent')"));
+            return openLog();
+          });
+    }
+
+    assertThat(queryRows(device, "SELECT id FROM job WHERE state = 'concurrent'")).hasSize(1);
+    assertThat(device.computeDigest()).isEqualTo(author.computeDigest());
+  }
+
   @Test
   void firesNoLocalTriggerForRowsThatStay() {
     generateHistory(new Random(5), /* migrates= */ false);
@@ -208,12 +234,16 @@ class RebuildPipelineTest {
   }
 
   private void rebuildDevice(Scope scope) {
+    rebuildDevice(scope, this::openLog);
+  }
+
+  private void rebuildDevice(Scope scope, Supplier<StreamLog> logOpener) {
     Path snapshotFile = directory.resolve("snapshot.db");
     DatabaseFiles.deleteDatabase(snapshotFile);
     depot.writeSnapshot(snapshotFile);
     new RebuildPipeline(
             device,
-            new LogReplay(this::openLog, depotId -> false),
+            new LogReplay(logOpener, depotId -> false),
             staged -> device.getSchema().getMigrations().forEach(staged.getSchema()::addMigration),
             scope)
         .rebuildReplica(snapshotFile, () -> {});

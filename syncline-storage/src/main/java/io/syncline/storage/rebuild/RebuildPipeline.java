@@ -52,6 +52,14 @@ public final class RebuildPipeline {
     CONFIRMED_TRANSACTIONS
   }
 
+  /**
+   * The site's chain at one commit.
+   *
+   * @param unappliedBatches the sealed batches that the snapshot lacks
+   * @param requiredHeads their predecessors and the chain head, without {@code unappliedBatches}
+   */
+  private record OwnChain(List<Batch> unappliedBatches, List<ChainHead> requiredHeads) {}
+
   private final Replica live;
   private final LogReplay log;
   private final SnapshotStager stager;
@@ -108,14 +116,16 @@ public final class RebuildPipeline {
 
   private void buildState(Replica staged) {
     SealedBatches sealed = live.getSealedBatches();
-    List<Batch> ownBatches =
-        new AppliedBatches(staged.getDatabase())
-            .selectUnapplied(sealed.listBatches(0, Integer.MAX_VALUE));
+    OwnChain ownChain = live.getDatabase().callInSnapshot(() -> readOwnChain(staged));
+    List<Batch> ownBatches = ownChain.unappliedBatches();
     staged.mergeBatches(ownBatches, Map.of());
     log.mergeLog(staged, new VersionVector(live.getAppliedVector()));
+    AppliedBatches applied = new AppliedBatches(staged.getDatabase());
     lostHash =
-        findLostBatch(
-            ownBatches, new AppliedBatches(staged.getDatabase()), staged.getSubscription());
+        ownChain.requiredHeads().stream()
+            .filter(head -> !applied.isChainApplied(live.getSiteId(), head))
+            .map(ChainHead::hash)
+            .findFirst();
     if (scope == Scope.ALL_TRANSACTIONS) {
       checkOwnChain();
     } else if (lostHash.isPresent()) {
@@ -166,34 +176,37 @@ public final class RebuildPipeline {
     }
   }
 
-  /** A snapshot has no record of the batches outside {@code subscription}. */
-  private Optional<Hash> findLostBatch(
-      List<Batch> ownBatches, AppliedBatches applied, Subscription subscription) {
-    Set<Hash> hashes = ownBatches.stream().map(Batch::hash).collect(Collectors.toSet());
-    return Stream.concat(
-            ownBatches.stream()
+  /**
+   * Needs one read transaction of the live replica, because another process can seal at any time.
+   * The installation applies the batches that are sealed after it.
+   */
+  private OwnChain readOwnChain(Replica staged) {
+    SealedBatches sealed = live.getSealedBatches();
+    List<Batch> batches =
+        new AppliedBatches(staged.getDatabase())
+            .selectUnapplied(sealed.listBatches(0, Integer.MAX_VALUE));
+    Set<Hash> hashes = batches.stream().map(Batch::hash).collect(Collectors.toSet());
+    // A snapshot has no record of the batches outside its subscription.
+    Subscription subscription = staged.getSubscription();
+    Stream<ChainHead> heads =
+        Stream.concat(
+            batches.stream()
                 .map(Batch::header)
                 .filter(header -> subscription.contains(header.getPredecessorPartitionId()))
                 .map(BatchHeader::getPredecessorHead),
-            subscription.contains(live.getSealedBatches().getHeadPartitionId())
-                ? Stream.of(live.getSealedBatches().getChainHead())
-                : Stream.<ChainHead>empty())
-        .filter(
-            head ->
-                !hashes.contains(head.hash()) && !applied.isChainApplied(live.getSiteId(), head))
-        .map(ChainHead::hash)
-        .findFirst();
+            subscription.contains(sealed.getHeadPartitionId())
+                ? Stream.of(sealed.getChainHead())
+                : Stream.empty());
+    return new OwnChain(batches, heads.filter(head -> !hashes.contains(head.hash())).toList());
   }
 
   /** Keeps the edits of a lost batch visible, by encoding them from the live rows. */
   private void mergeLostOwnWrites(Replica staged) {
-
-    long maxClock = live.getSealedBatches().getChainHead().maxClock();
     List<Batch> batches = new ArrayList<>();
-
     live.getDatabase()
         .callInSnapshot(
             () -> {
+              long maxClock = live.getSealedBatches().getChainHead().maxClock();
               BatchReconstruction.encodeOwnWrites(
                   live.getSchema(), staged.getSchema(), maxClock, batches::add);
               return true;
