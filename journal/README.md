@@ -88,6 +88,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [CPU time of a warm sync](merge-cpu.md) | Which stages take the CPU time of a warm sync, and what did each change save? |
 | [Dead depots](dead-depots.md) | When may a log drop entries that some depot lacks? |
 | [Records of 40,000 devices](device-records.md) | What must a laptop and the admin page know of every device? |
+| [The fleet's sync times](sync-times.md) | How does any depot know which laptop was slowest this morning? |
 | [Load on a depot](depot-load.md) | What do a bounded WAL and many watchers cost? |
 | [Working day](working-day.md) | What does a constant flow of small edits cost a laptop? |
 

@@ -42,9 +42,9 @@ class AdminServer:
     def read_token(self) -> str:
         return self.token_file.read_text().strip()
 
-    def fetch_report(self) -> dict[str, object]:
+    def fetch_report(self, query: str = "") -> dict[str, object]:
         headers = {"Authorization": f"Bearer {self.read_token()}"}
-        request = urllib.request.Request(f"http://{self.address}/fleet.json", headers=headers)
+        request = urllib.request.Request(f"http://{self.address}/fleet.json?{query}", headers=headers)
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
             return json.load(response)
 

@@ -9,6 +9,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.capture.Violations;
 import io.syncline.sync.depot.DepotStats;
+import io.syncline.sync.depot.RoundRecords;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
 import java.util.List;
@@ -43,7 +44,7 @@ public final class DepotAdminSource implements AdminSource {
 
   @Override
   public Report createFleetReport(DeviceQuery query) {
-    return observeDepot().createReport(query);
+    return observeDepot().createReport(query, RoundRecords.readHistories(site));
   }
 
   private DepotObservation observeDepot() {

@@ -133,13 +133,13 @@ final class DepotMetrics {
 
   private Map<String, Number> computeRoundPercentiles() {
     long[] durations =
-        observation.stats().recentRounds().stream()
-            .mapToLong(DepotStats.Round::durationMillis)
+        observation.stats().recentRoundMillis().stream()
+            .mapToLong(Long::longValue)
             .sorted()
             .toArray();
     Map<String, Number> secondsByPercentile = new TreeMap<>();
     for (int percentile : durations.length == 0 ? List.<Integer>of() : List.of(50, 99, 100)) {
-      int index = (int) Math.ceil(percentile / 100.0 * durations.length) - 1;
+      int index = Percentiles.computeIndex(percentile, durations.length);
       secondsByPercentile.put(String.valueOf(percentile), durations[index] / 1000.0);
     }
     return secondsByPercentile;

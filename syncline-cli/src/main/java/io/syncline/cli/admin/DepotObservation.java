@@ -5,6 +5,7 @@ import io.syncline.cli.report.FleetMember;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotStats;
+import io.syncline.sync.depot.RoundHistory;
 import io.syncline.sync.depot.SiteStatus;
 import java.time.Duration;
 import java.time.Instant;
@@ -93,7 +94,7 @@ record DepotObservation(
   }
 
   /** Returns the fields that {@code admin.js} reads. */
-  Report createReport(DeviceQuery query) {
+  Report createReport(DeviceQuery query, Stream<RoundHistory> histories) {
     Set<FleetMember> listedSites = new LinkedHashSet<>();
     members.stream()
         .filter(member -> member.identity().role().isDepot() && !member.isRevoked())
@@ -105,7 +106,7 @@ record DepotObservation(
         .selectDevices(this)
         .forEach(
             (filter, devices) -> {
-              List<FleetMember> page = query.selectPage(devices);
+              List<FleetMember> page = query.page().selectRows(devices);
               listedSites.addAll(page);
               devicePages.addField(
                   filter,
@@ -157,7 +158,8 @@ record DepotObservation(
         .addField("device_pages", devicePages)
         .addField("clock_refusal_site_ids", listSiteIds(refusedSites))
         .addField("depots", stats.peers().stream().map(DepotObservation::describePeer).toList())
-        .addField("sync_rounds", stats.recentRounds().stream().map(this::describeRound).toList())
+        .addField(
+            "sync_times", new SyncTimes(query.rounds(), time, members).createReport(histories))
         .addField("sites", listedSites.stream().map(DepotObservation::describeSite).toList());
   }
 
@@ -235,11 +237,5 @@ record DepotObservation(
         .addField("address", peer.address())
         .addField("is_connected", peer.isConnected())
         .addField("lag_entry_count", peer.isConnected() ? peer.lagEntryCount() : null);
-  }
-
-  private Report describeRound(DepotStats.Round round) {
-    return new Report()
-        .addField("end_time", Instant.ofEpochMilli(round.endMillis() - stats.clockLeadMillis()))
-        .addField("duration_millis", round.durationMillis());
   }
 }

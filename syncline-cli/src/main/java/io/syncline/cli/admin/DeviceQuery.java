@@ -3,12 +3,9 @@ package io.syncline.cli.admin;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.core.util.Text;
 import io.syncline.sync.depot.SiteStatus;
-import java.net.URLDecoder;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,17 +18,17 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of the device table that the page shows, so that a response does not grow with the
- * fleet.
+ * The devices and rounds that the page shows, so that a response does not grow with the fleet.
  *
  * @param searchText a lower-case part of the name of a device or its depot
  * @param staleAge the age from which a device's last complete push counts as stale
  */
 public record DeviceQuery(
-    String searchText, Duration staleAge, Comparator<FleetMember> order, int pageIndex) {
-  private static final int PAGE_SIZE = 50;
-  private static final int MAX_NUMBER = 1_000_000;
-
+    String searchText,
+    Duration staleAge,
+    Comparator<FleetMember> order,
+    TablePage page,
+    RoundQuery rounds) {
   private static final Map<String, Comparator<FleetMember>> ORDERS =
       Map.ofEntries(
           Map.entry("name", Comparator.comparing(member -> member.identity().name())),
@@ -50,29 +47,24 @@ public record DeviceQuery(
 
   /**
    * Parses the query of a URL, with the optional parameters {@code search}, {@code stale_hours},
-   * {@code sort} and {@code page}.
+   * {@code sort} and {@code page}, and those of {@link RoundQuery}.
    *
    * @throws IllegalArgumentException if a value is invalid
    */
   public static DeviceQuery parseQuery(String rawQuery) {
-    Map<String, String> parameters = new HashMap<>();
-    for (String pair : rawQuery.split("&", -1)) {
-      String[] parts = pair.split("=", 2);
-      if (parts.length == 2 && !parts[1].isEmpty()) {
-        parameters.put(parts[0], URLDecoder.decode(parts[1], StandardCharsets.UTF_8));
-      }
-    }
-    String sort = parameters.getOrDefault("sort", "last_sync");
+    QueryParameters parameters = new QueryParameters(rawQuery);
+    String sort = parameters.getText("sort", "last_sync");
     Comparator<FleetMember> order = ORDERS.get(sort.replaceFirst("^-", ""));
     if (order == null) {
       throw new IllegalArgumentException(
           Text.format("sort=%s must be one of %s", sort, new TreeSet<>(ORDERS.keySet())));
     }
     return new DeviceQuery(
-        parameters.getOrDefault("search", "").strip().toLowerCase(Locale.ROOT),
-        Duration.ofSeconds((long) (parseNumber(parameters, "stale_hours", "24") * 3600)),
+        parameters.getSearchText("search"),
+        Duration.ofSeconds((long) (parameters.parseNumber("stale_hours", "24") * 3600)),
         sort.startsWith("-") ? order.reversed() : order,
-        (int) parseNumber(parameters, "page", "0"));
+        TablePage.parsePage(parameters, "page"),
+        RoundQuery.parseQuery(parameters));
   }
 
   /** Returns, by the name of each filter, the matching devices in order. */
@@ -108,22 +100,6 @@ public record DeviceQuery(
                 name, devices.stream().filter(filter.and(member -> !member.isRevoked())).toList()));
     matches.put("revoked", devices.stream().filter(FleetMember::isRevoked).toList());
     return matches;
-  }
-
-  /** Returns the requested page of {@code devices}, or the last one. */
-  List<FleetMember> selectPage(List<FleetMember> devices) {
-    int startIndex = Math.min(pageIndex, Math.max(0, devices.size() - 1) / PAGE_SIZE) * PAGE_SIZE;
-    return devices.subList(startIndex, Math.min(devices.size(), startIndex + PAGE_SIZE));
-  }
-
-  private static double parseNumber(
-      Map<String, String> parameters, String name, String defaultText) {
-    String text = parameters.getOrDefault(name, defaultText);
-    if (!text.matches("\\d*\\.?\\d+")) {
-      throw new IllegalArgumentException(
-          Text.format("%s=%s must be a decimal number of at least 0", name, text));
-    }
-    return Math.min(MAX_NUMBER, Double.parseDouble(text));
   }
 
   private static <T extends Comparable<T>> Comparator<FleetMember> compareSyncs(

@@ -4,15 +4,26 @@ const SEARCH_DELAY_MILLIS = 200;
 const PAGE_SIZE = 50;
 const HOUR_MILLIS = 3600 * 1000;
 const DAY_MILLIS = 24 * HOUR_MILLIS;
-const REQUEST_TIMEOUT_MILLIS = 4000;
-const CHART = { left: 56, right: 630, top: 8, bottom: 166 };
+const REQUEST_TIMEOUT_MILLIS = 10000;
+const CHART = { left: 56, right: 630, top: 8, bottom: 226 };
 
 // The page's URL keeps these inputs, so that a reload does.
-const INPUT_IDS_BY_PARAMETER = { search: "device-search", filter: "device-filter", stale_hours: "stale-hours" };
+const INPUT_IDS_BY_PARAMETER = {
+  search: "device-search",
+  filter: "device-filter",
+  stale_hours: "stale-hours",
+  from: "period-from",
+  to: "period-to",
+  round_search: "round-search",
+  rounds: "round-filter",
+};
+// By the parameter of a table's page index: the prefix of the ids of its controls.
+const PAGER_PREFIXES = { page: "", round_page: "round-" };
 
 const initialParameters = new URLSearchParams(location.hash.slice(1));
 let report = null;
-let pageIndex = Math.max(0, parseInt(initialParameters.get("page")) || 0);
+const pageIndexes = Object.fromEntries(
+  Object.keys(PAGER_PREFIXES).map((name) => [name, Math.max(0, parseInt(initialParameters.get(name)) || 0)]));
 // The server sorts the devices by this field; a minus sign reverses the order.
 let deviceSort = initialParameters.get("sort") ?? "last_sync";
 let requestCount = 0;
@@ -40,6 +51,29 @@ function formatAge(time) {
   if (time === null) return "never";
   const ageMillis = getAgeMillis(time);
   return ageMillis < 1000 ? "now" : `${formatDuration(ageMillis)} ago`;
+}
+
+function formatClockTime(time, hasSeconds = true) {
+  return new Date(time).toLocaleString("en-US", {
+    month: "short", day: "numeric", hourCycle: "h23", hour: "2-digit", minute: "2-digit",
+    second: hasSeconds ? "2-digit" : undefined,
+  });
+}
+
+// A time is in UTC in a URL, and in the browser's time zone in its input.
+function readInput(id) {
+  const { type, value } = getElement(id);
+  return type === "datetime-local" ? new Date(value).toJSON() ?? "" : value;
+}
+
+function writeInput(id, value) {
+  const input = getElement(id);
+  if (input.type === "datetime-local") {
+    const time = new Date(value);
+    input.value = new Date(time - time.getTimezoneOffset() * 60000).toJSON()?.slice(0, 16) ?? "";
+  } else {
+    input.value = value;
+  }
 }
 
 function describeProblem(site) {
@@ -80,7 +114,7 @@ function createDeviceHeading(column) {
   const field = column[3];
   return createHeading(column, { [field]: 1, [`-${field}`]: -1 }[deviceSort] ?? 0, (direction) => {
     deviceSort = direction > 0 ? field : `-${field}`;
-    showPage(0);
+    showPage("page", 0);
   });
 }
 
@@ -149,37 +183,73 @@ function renderTotals() {
   }));
 }
 
-function addShape(tag, attributes, text = "") {
+function addShape(tag, attributes, text = "", parent = getElement("sync-chart")) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
   Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
   shape.textContent = text;
-  getElement("sync-chart").append(shape);
+  return parent.appendChild(shape);
 }
 
 function renderSyncChart() {
   getElement("sync-chart").replaceChildren();
-  const rounds = report.sync_rounds;
-  const durations = rounds.map((round) => round.duration_millis).sort((a, b) => a - b);
-  const getQuantile = (quantile) => durations[Math.ceil(quantile * durations.length) - 1];
-  getElement("sync-summary").textContent = rounds.length === 0
-    ? "no round since this depot started"
-    : `last ${formatCount(rounds.length)} rounds here: median ${formatDuration(getQuantile(0.5))},`
-      + ` p99 ${formatDuration(getQuantile(0.99))}`;
-  const magnitude = 10 ** Math.floor(Math.log10(Math.max(100, ...durations)));
-  const maxDuration = Math.ceil(Math.max(100, ...durations) / magnitude) * magnitude;
-  const maxAge = Math.max(60000, ...rounds.map((round) => getAgeMillis(round.end_time)));
-  const getX = (age) => CHART.right - (CHART.right - CHART.left) * age / maxAge;
+  const { from, to, intervals } = report.sync_times;
+  const fromMillis = Date.parse(from);
+  const periodMillis = Math.max(1, Date.parse(to) - fromMillis);
+  const slowestMillis = Math.max(100, ...intervals.map((interval) => interval.slowest.duration_millis));
+  const unitMillis = slowestMillis > 60000 ? 60000 : 1;
+  const magnitude = unitMillis * 10 ** Math.floor(Math.log10(slowestMillis / unitMillis));
+  const maxDuration = Math.ceil(slowestMillis / magnitude) * magnitude;
+  const getX = (fraction) => CHART.left + (CHART.right - CHART.left) * Math.min(1, fraction);
   const getY = (duration) => CHART.bottom - (CHART.bottom - CHART.top) * duration / maxDuration;
   for (const duration of [0, maxDuration / 2, maxDuration]) {
     const y = getY(duration);
     addShape("line", { x1: CHART.left, x2: CHART.right, y1: y, y2: y });
     addShape("text", { x: CHART.left - 8, y: y + 4, "text-anchor": "end" }, formatDuration(duration));
   }
-  addShape("text", { x: CHART.left, y: CHART.bottom + 18 }, `${formatDuration(maxAge)} ago`);
-  addShape("text", { x: CHART.right, y: CHART.bottom + 18, "text-anchor": "end" }, "now");
-  for (const round of rounds) {
-    addShape("circle", { cx: getX(getAgeMillis(round.end_time)), cy: getY(round.duration_millis), r: 3 });
+  for (const fraction of [0, 0.25, 0.5, 0.75, 1]) {
+    const anchor = { 0: "start", 1: "end" }[fraction] ?? "middle";
+    addShape("text", { x: getX(fraction), y: CHART.bottom + 18, "text-anchor": anchor },
+      formatClockTime(fromMillis + fraction * periodMillis, periodMillis < HOUR_MILLIS));
   }
+  for (const { count, median_millis: medianMillis, slowest } of intervals) {
+    const cx = getX((Date.parse(slowest.start_time) - fromMillis) / periodMillis);
+    addShape("circle", { class: "median", cx, cy: getY(medianMillis), r: 2 });
+    addShape("title", {},
+      `${slowest.name} at ${slowest.depot}, ${formatClockTime(slowest.start_time)}:`
+        + ` ${formatDuration(slowest.duration_millis)}, the slowest of ${formatCount(count)}`,
+      addShape("circle", { class: "slowest", cx, cy: getY(slowest.duration_millis), r: 3.5 }));
+  }
+}
+
+function renderRounds() {
+  const times = report.sync_times;
+  const unit = (getElement("round-filter").value === "all" ? "round" : "device") + (times.count === 1 ? "" : "s");
+  getElement("sync-summary").textContent =
+    `${formatClockTime(times.from, false)} to ${formatClockTime(times.to, false)}: ` + (times.count === 0
+      ? "no round"
+      : `${formatCount(times.count)} ${unit}, median ${formatDuration(times.median_millis)},`
+        + ` p99 ${formatDuration(times.p99_millis)}`);
+  renderPager("round_page", times.count);
+  renderTable("rounds", times.rounds, [
+    ["Device", (round) => round.name],
+    ["Duration", (round) => formatDuration(round.duration_millis), "number"],
+    ["Start", (round) => formatClockTime(round.start_time)],
+    ["End", (round) => formatClockTime(Date.parse(round.start_time) + round.duration_millis)],
+    ["Depot", (round) => round.depot],
+  ], ([heading, , className]) => createElement("th", heading, className));
+}
+
+function renderPager(parameter, rowCount) {
+  const prefix = PAGER_PREFIXES[parameter];
+  const lastPageIndex = Math.max(0, Math.ceil(rowCount / PAGE_SIZE) - 1);
+  const pageIndex = Math.min(pageIndexes[parameter], lastPageIndex);
+  pageIndexes[parameter] = pageIndex;
+  const startIndex = pageIndex * PAGE_SIZE;
+  getElement(`${prefix}page-range`).textContent = rowCount === 0 ? ""
+    : `${formatCount(startIndex + 1)} to ${formatCount(Math.min(rowCount, startIndex + PAGE_SIZE))}`
+      + ` of ${formatCount(rowCount)}`;
+  getElement(`${prefix}previous-page`).disabled = pageIndex === 0;
+  getElement(`${prefix}next-page`).disabled = pageIndex === lastPageIndex;
 }
 
 function renderVersions() {
@@ -245,14 +315,7 @@ function renderQuarantineAndViolations() {
 
 function renderDevices() {
   const page = report.device_pages[getElement("device-filter").value || "all"];
-  const lastPageIndex = Math.max(0, Math.ceil(page.count / PAGE_SIZE) - 1);
-  pageIndex = Math.min(pageIndex, lastPageIndex);
-  const startIndex = pageIndex * PAGE_SIZE;
-  getElement("page-range").textContent = page.count === 0 ? ""
-    : `${formatCount(startIndex + 1)} to ${formatCount(startIndex + page.site_ids.length)}`
-      + ` of ${formatCount(page.count)}`;
-  getElement("previous-page").disabled = pageIndex === 0;
-  getElement("next-page").disabled = pageIndex === lastPageIndex;
+  renderPager("page", page.count);
   renderTable("devices", page.site_ids.map(findSite), [
     ["Name", (device) => device.name, "", "name"],
     ["Last sync", (device) => formatAge(device.last_sync), "", "last_sync"],
@@ -271,20 +334,20 @@ function renderDevices() {
 
 function renderTables() {
   if (report === null) return;
-  [renderTotals, renderVersions, renderDepots, renderClockRefusals, renderQuarantineAndViolations,
+  [renderTotals, renderRounds, renderVersions, renderDepots, renderClockRefusals, renderQuarantineAndViolations,
     renderDevices].forEach((render) => render());
 }
 
-function showPage(index) {
-  pageIndex = index;
+function showPage(parameter, index) {
+  pageIndexes[parameter] = Math.max(0, index);
   location.replace(`#${createParameters()}`);
   refreshReport();
 }
 
 function createParameters() {
-  const inputs = Object.entries(INPUT_IDS_BY_PARAMETER).map(([name, id]) => [name, getElement(id).value]);
+  const inputs = Object.entries(INPUT_IDS_BY_PARAMETER).map(([name, id]) => [name, readInput(id)]);
   return new URLSearchParams(
-    { ...Object.fromEntries(inputs), stale_hours: getStaleHours(), sort: deviceSort, page: pageIndex });
+    { ...Object.fromEntries(inputs), stale_hours: getStaleHours(), sort: deviceSort, ...pageIndexes });
 }
 
 function renderFailure(error) {
@@ -319,23 +382,41 @@ async function refreshReport() {
 
 // The report has a page for each filter, so the first one needs no request.
 function changeFilter() {
-  if (report !== null && pageIndex === 0) renderDevices();
-  showPage(0);
+  if (report !== null && pageIndexes.page === 0) renderDevices();
+  showPage("page", 0);
 }
 
 // The depot reads every site for each request, so typing sends one after a pause.
-function scheduleSearch() {
+function scheduleSearch(pageParameter) {
   requestCount++;
   clearTimeout(refreshTimer);
-  refreshTimer = setTimeout(() => showPage(0), SEARCH_DELAY_MILLIS);
+  refreshTimer = setTimeout(() => showPage(pageParameter, 0), SEARCH_DELAY_MILLIS);
+}
+
+// An empty start selects the depot's default, which is the last day.
+function showPeriodSince(startTime) {
+  writeInput("period-from", startTime);
+  writeInput("period-to", "");
+  showPage("round_page", 0);
 }
 
 for (const [name, id] of Object.entries(INPUT_IDS_BY_PARAMETER)) {
-  getElement(id).value = initialParameters.get(name) ?? getElement(id).value;
+  if (initialParameters.has(name)) writeInput(id, initialParameters.get(name));
 }
-getElement("device-search").addEventListener("input", scheduleSearch);
+for (const [name, prefix] of Object.entries(PAGER_PREFIXES)) {
+  getElement(`${prefix}previous-page`).addEventListener("click", () => showPage(name, pageIndexes[name] - 1));
+  getElement(`${prefix}next-page`).addEventListener("click", () => showPage(name, pageIndexes[name] + 1));
+}
+for (const id of ["device-search", "stale-hours"]) {
+  getElement(id).addEventListener("input", () => scheduleSearch("page"));
+}
+for (const id of ["period-from", "period-to", "round-search", "round-filter"]) {
+  getElement(id).addEventListener("input", () => scheduleSearch("round_page"));
+}
+for (const [id, ageMillis] of [["last-hour", HOUR_MILLIS], ["last-week", 7 * DAY_MILLIS]]) {
+  getElement(id).addEventListener("click", () => showPeriodSince(Date.parse(report?.time) - ageMillis));
+}
+getElement("last-day").addEventListener("click", () => showPeriodSince(""));
 getElement("device-filter").addEventListener("change", changeFilter);
-getElement("stale-hours").addEventListener("input", scheduleSearch);
-getElement("previous-page").addEventListener("click", () => showPage(pageIndex - 1));
-getElement("next-page").addEventListener("click", () => showPage(pageIndex + 1));
+getElement("time-zone").textContent = Intl.DateTimeFormat().resolvedOptions().timeZone;
 refreshReport();

@@ -2,6 +2,7 @@ package io.syncline.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.APIResponse;
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
@@ -16,6 +17,7 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -32,6 +34,9 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Tag("full")
 class AdminPageBrowserTest {
+  private static final String SLOWEST_ROUND_TEXT =
+      String.join("", "laptop-2718", "14 s", "Jan 11, 09:03:05", "Jan 11, 09:03:19", "depot-102");
+
   private static Playwright playwright;
   private static Browser browser;
 
@@ -66,8 +71,6 @@ class AdminPageBrowserTest {
       assertText("#violations", "work_order_id");
       assertText("#clock-refusals", "2 h fast");
       assertThat(page.locator("#devices tbody tr").count()).isEqualTo(50);
-      assertThat(page.locator("#sync-chart circle").count()).isEqualTo(180);
-      page.screenshot(new Page.ScreenshotOptions().setPath(Path.of("target/admin-page.png")));
 
       assertText("#readiness", "4 problems");
       assertText("#alert", "Unreachable depotsdepot-051");
@@ -91,6 +94,57 @@ class AdminPageBrowserTest {
       assertThat(problems).as("page at %s", server.getAddress()).isEmpty();
     }
     assertText("#readiness", "unreachable");
+  }
+
+  @Test
+  void namesSlowestDeviceOfChosenPeriodInLocalTime() {
+    try (AdminServer unused = openPage(new GeneratedFleet())) {
+      page.fill("#period-from", "2027-01-11T09:00");
+      page.fill("#period-to", "2027-01-11T09:09");
+      assertText("#sync-summary", "Jan 11, 09:00 to Jan 11, 09:09: 4,000 devices, median 2 s");
+      assertText("#rounds tbody tr:first-child", SLOWEST_ROUND_TEXT);
+      PlaywrightAssertions.assertThat(page.locator("#sync-chart circle.slowest")).hasCount(144);
+      assertText("#sync-chart", "laptop-2718 at depot-102");
+      page.click("#round-next-page");
+      assertText("#round-page-range", "51 to 100 of 4,000");
+
+      page.fill("#period-from", "2027-01-08T09:00");
+      page.fill("#period-to", "2027-01-08T09:10");
+      assertText("#sync-summary", "Jan 8, 09:00 to Jan 8, 09:10: 4,000 devices");
+      assertText("#rounds tbody tr:first-child", "Jan 8, 09:0");
+      page.screenshot(new Page.ScreenshotOptions().setPath(Path.of("target/admin-page.png")));
+      page.reload();
+      assertText("#sync-summary", "Jan 8, 09:00 to Jan 8, 09:10: 4,000 devices");
+
+      page.click("#last-hour");
+      page.fill("#round-search", "laptop-2718");
+      page.selectOption("#round-filter", "all");
+      assertText("#sync-summary", "Jan 11, 08:10 to Jan 11, 09:10: 2 rounds");
+      assertThat(problems).isEmpty();
+    }
+  }
+
+  @Test
+  void signsInBehindReverseProxyWithPathPrefix() throws IOException {
+    GeneratedFleet fleet = new GeneratedFleet();
+    try (AdminServer server = startServer("token", fleet);
+        ReverseProxy proxy = new ReverseProxy(server.getAddress())) {
+      APIResponse anonymousResponse = playwright.request().newContext().get(proxy.getPageUrl());
+      assertThat(anonymousResponse.status()).isEqualTo(401);
+
+      openUrl(proxy.getPageUrl());
+      assertText("#rounds tbody tr:first-child", SLOWEST_ROUND_TEXT);
+      PlaywrightAssertions.assertThat(page.locator("main")).hasCSS("display", "grid");
+      page.selectOption("#device-filter", "behind");
+      page.reload();
+      assertText("#page-range", "1 to 50 of 400");
+
+      try (AdminServer restartedServer = startServer("changed token", fleet)) {
+        proxy.setUpstream(restartedServer.getAddress());
+        assertText("#readiness", "signed out");
+      }
+      assertThat(problems).isEmpty();
+    }
   }
 
   @Test
@@ -147,24 +201,34 @@ class AdminPageBrowserTest {
     }
   }
 
-  private AdminServer openPage(AdminSource source) {
+  private static AdminServer startServer(String token, AdminSource source) {
     AdminServer server = new AdminServer(new Address("127.0.0.1", 0));
-    server.startServing("token", source);
-    String origin = "http://" + server.getAddress() + "/";
+    server.startServing(token, source);
+    return server;
+  }
+
+  private AdminServer openPage(AdminSource source) {
+    AdminServer server = startServer("token", source);
+    openUrl("http://" + server.getAddress() + "/");
+    return server;
+  }
+
+  /** Records each request outside {@code url} as a problem. */
+  private void openUrl(String url) {
     page =
         browser.newPage(
             new Browser.NewPageOptions()
                 .setViewportSize(1280, 1100)
+                .setTimezoneId("Europe/Berlin")
                 .setHttpCredentials("admin", "token"));
     page.onPageError(problems::add);
     page.onRequest(
         request -> {
-          if (!request.url().startsWith(origin)) {
+          if (!request.url().startsWith(url)) {
             problems.add("outside request: " + request.url());
           }
         });
-    page.navigate(origin);
-    return server;
+    page.navigate(url);
   }
 
   private void assertText(String selector, String expectedText) {

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,13 +75,17 @@ class AdminServerTest {
 
   @Test
   void sendsUnderOneMegabyteForTenTimesTheFleet() {
-    Report report = new GeneratedFleet(1_000, 40_000).createFleetReport(DeviceQuery.parseQuery(""));
+    GeneratedFleet largeFleet = new GeneratedFleet(1_000, 40_000);
 
-    assertThat(JsonFormat.formatJson(report)).hasSizeLessThan(1_000_000).contains("laptop-");
+    for (String rawQuery : List.of("", "rounds=all&from=2027-01-11T08:00:00Z")) {
+      Report report = largeFleet.createFleetReport(DeviceQuery.parseQuery(rawQuery));
+      assertThat(JsonFormat.formatJson(report)).hasSizeLessThan(1_000_000).contains("laptop-");
+    }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sort=color", "page=-1", "stale_hours=many"})
+  @ValueSource(
+      strings = {"sort=color", "page=-1", "stale_hours=many", "from=monday", "rounds=some"})
   void namesAnInvalidParameter(String parameter) throws Exception {
     HttpResponse<String> response = sendRequest(createRequest("/fleet.json?" + parameter));
 

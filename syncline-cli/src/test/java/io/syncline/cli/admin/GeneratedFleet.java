@@ -9,6 +9,7 @@ import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.inspect.Violation;
 import io.syncline.sync.depot.DepotStats;
+import io.syncline.sync.depot.RoundHistory;
 import io.syncline.sync.depot.SiteStatus;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Role;
@@ -33,12 +34,15 @@ final class GeneratedFleet implements AdminSource {
   /** Its clock was refused before its revocation. */
   private static final int REVOKED_DEVICE_NUMBER = 4333;
 
+  private static final int SLOWEST_DEVICE_NUMBER = 2718;
+
   private static final long NOW_MILLIS = Instant.parse("2027-01-11T08:10:00Z").toEpochMilli();
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
 
   private final RandomGenerator random = new SplittableRandom(1);
   private final List<FleetMember> members = new ArrayList<>();
   private final List<DepotStats.Peer> peers = new ArrayList<>();
+  private final List<RoundHistory> histories = new ArrayList<>();
   private final DepotObservation observation;
   private final DepotMetrics metrics;
   private volatile boolean isReady = true;
@@ -52,7 +56,8 @@ final class GeneratedFleet implements AdminSource {
     IntStream.rangeClosed(1, deviceCount).forEach(this::addDevice);
     addDevice(REVOKED_DEVICE_NUMBER);
     DepotStats.Counters counters = new DepotStats.Counters(180, 3, 0, 9, 9, 0, 9, 9, 0, 9, 9, 9);
-    List<DepotStats.Round> rounds = Stream.generate(this::generateRound).limit(180).toList();
+    List<Long> rounds =
+        Stream.generate(() -> (long) generateDurationMillis(random)).limit(180).toList();
     observation =
         new DepotObservation(
             "headquarters",
@@ -92,7 +97,7 @@ final class GeneratedFleet implements AdminSource {
 
   @Override
   public Report createFleetReport(DeviceQuery query) {
-    return observation.createReport(query);
+    return observation.createReport(query, histories.stream());
   }
 
   private void addDepot(int siteId) {
@@ -157,22 +162,45 @@ final class GeneratedFleet implements AdminSource {
                 NOW_MILLIS - random.nextLong(HOUR_MILLIS), 1, 2 * HOUR_MILLIS)
             : null;
     SiteIdentity identity =
-        new SiteIdentity(DEPOT_COUNT + number, Text.format("laptop-%04d", number), Role.DEVICE);
-    String depotName = peers.get(number % peers.size()).name();
+        new SiteIdentity(
+            peers.size() + 1 + number, Text.format("laptop-%04d", number), Role.DEVICE);
+    DepotStats.Peer depot = peers.get(number % peers.size());
+    if (number != REVOKED_DEVICE_NUMBER) {
+      histories.add(
+          RoundHistory.selectRounds(identity.siteId(), generateRounds(number, depot.siteId())));
+    }
     members.add(
         new FleetMember(
             identity,
             number == REVOKED_DEVICE_NUMBER,
             false,
             sync,
-            depotName,
+            depot.name(),
             refusal,
             Subscription.ALL));
   }
 
-  private DepotStats.Round generateRound() {
-    long durationMillis = (long) (2000 * Math.exp(0.35 * random.nextGaussian()));
-    return new DepotStats.Round(1, NOW_MILLIS - random.nextInt(600_000), durationMillis);
+  /** Returns a round between 08:00 and 08:09 of today and of the 7 days before, and faster ones. */
+  private static List<RoundHistory.Round> generateRounds(int deviceNumber, int depotId) {
+    RandomGenerator random = new SplittableRandom(deviceNumber);
+    long morningMillis = NOW_MILLIS - 600_000;
+    List<RoundHistory.Round> rounds = new ArrayList<>();
+    for (int dayIndex = 0; dayIndex < 8; dayIndex++) {
+      long startMillis = morningMillis - 24 * HOUR_MILLIS * dayIndex + random.nextInt(540_000);
+      rounds.add(new RoundHistory.Round(startMillis, generateDurationMillis(random), depotId));
+    }
+    for (int index = 0; index < 20; index++) {
+      long startMillis = morningMillis - random.nextLong(12 * HOUR_MILLIS, 23 * HOUR_MILLIS);
+      rounds.add(new RoundHistory.Round(startMillis, generateDurationMillis(random) / 20, depotId));
+    }
+    if (deviceNumber == SLOWEST_DEVICE_NUMBER) {
+      rounds.add(new RoundHistory.Round(morningMillis + 185_000, 14_000, depotId));
+    }
+    return rounds;
+  }
+
+  private static int generateDurationMillis(RandomGenerator random) {
+    return (int) (2000 * Math.exp(0.35 * random.nextGaussian()));
   }
 
   private static Report createGroup(String reason, int schemaVersion, String author, int count) {

@@ -12,8 +12,14 @@ import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sim.simulation.scale.FleetProvisioner;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.sync.connection.ControlService;
+import io.syncline.sync.control.EnrolledSite;
+import io.syncline.sync.depot.RoundHistory;
+import io.syncline.sync.depot.RoundHistory.Round;
+import io.syncline.sync.depot.RoundRecords;
 import io.syncline.sync.protocol.SyncSettings;
+import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Headquarters;
@@ -22,10 +28,13 @@ import io.syncline.sync.site.SiteLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -182,16 +191,57 @@ public final class FleetBenchmark extends BenchmarkCommand {
       provisioner.announceDepots(provisioner.enrollSites(Role.DEPOT, depotCount));
       fleet.startSite(laptop);
       result.addField("laptop_control_kb", measureControlBytes(fleet, laptop) / 1000);
+      Site site = headquarters.findSite().orElseThrow();
+      measureRoundHistories(site);
       AdminSource source =
-          new DepotAdminSource(
-              headquarters.findSite().orElseThrow(),
-              headquarters.findDepot().orElseThrow()::getStats);
-      long startNanos = System.nanoTime();
-      String response = JsonFormat.formatJson(source.createFleetReport(DeviceQuery.parseQuery("")));
-      result
-          .addField("admin_response_kb", response.length() / 1000)
-          .addField("admin_response_s", Timer.getSecondsSince(startNanos));
+          new DepotAdminSource(site, headquarters.findDepot().orElseThrow()::getStats);
+      measureAdminResponse(source, "", "admin_response");
+      measureAdminResponse(source, "rounds=all&from=" + Instant.EPOCH, "admin_all_rounds");
     }
+  }
+
+  /** Stores for each device the history of nine days with ten rounds a day, at random times. */
+  private void measureRoundHistories(Site site) {
+    Random random = new Random(options.seed);
+    long nowMillis = site.getClock().getEpochMillis();
+    Supplier<Round> roundGenerator =
+        () ->
+            new Round(
+                nowMillis - random.nextLong(Duration.ofDays(9).toMillis()),
+                random.nextInt(20_000),
+                deviceCount + random.nextInt(depotCount));
+    List<SiteRecord> records =
+        site.getControlStore().listSites().stream()
+            .map(EnrolledSite::identity)
+            .filter(identity -> !identity.role().isDepot())
+            .map(
+                identity ->
+                    RoundHistory.selectRounds(
+                        identity.siteId(), Stream.generate(roundGenerator).limit(90).toList()))
+            .map(RoundRecords::encodeRecord)
+            .toList();
+    try (StreamLog log = site.openLog()) {
+      long startNanos = System.nanoTime();
+      long byteCount =
+          log.callInTransaction(
+              () ->
+                  records.stream()
+                      .filter(item -> RoundRecords.mergeRecord(log.getSiteRecords(), item, 0))
+                      .mapToLong(SiteRecord::getSerializedSize)
+                      .sum());
+      result
+          .addField("round_histories_kb", byteCount / 1000)
+          .addField("round_histories_merge_s", Timer.getSecondsSince(startNanos));
+    }
+  }
+
+  private void measureAdminResponse(AdminSource source, String rawQuery, String name) {
+    long startNanos = System.nanoTime();
+    String response =
+        JsonFormat.formatJson(source.createFleetReport(DeviceQuery.parseQuery(rawQuery)));
+    result
+        .addField(name + "_kb", response.length() / 1000)
+        .addField(name + "_s", Timer.getSecondsSince(startNanos));
   }
 
   private static long measureControlBytes(SimulatedFleet fleet, SimulatedSite laptop)

@@ -38,7 +38,7 @@ public final class SiteRecordStore {
    * @return whether the record was stored
    */
   public boolean mergeRecord(int kind, int siteId, long epochMillis, int sourceId, byte[] encoded) {
-    long maxMillis = clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS;
+    long maxMillis = getMaxEpochMillis();
     // Gossip delivers a record from every neighbor, and a query is much cheaper than a write.
     String isKnownSql =
         """
@@ -48,6 +48,12 @@ public final class SiteRecordStore {
         || database.queryLong(isKnownSql, kind, siteId, maxMillis, epochMillis, encoded) != 0) {
       return false;
     }
+    replaceRecord(kind, siteId, epochMillis, sourceId, encoded);
+    return true;
+  }
+
+  /** Stores a record whatever the date of the stored one. Call it inside a transaction. */
+  public void replaceRecord(int kind, int siteId, long epochMillis, int sourceId, byte[] encoded) {
     database.execute(
         "INSERT OR REPLACE INTO site_record VALUES (NULL, ?, ?, ?, ?, ?)",
         siteId,
@@ -55,7 +61,11 @@ public final class SiteRecordStore {
         epochMillis,
         sourceId,
         encoded);
-    return true;
+  }
+
+  /** Returns the latest date that a site with an acceptable clock can have assigned. */
+  public long getMaxEpochMillis() {
+    return clock.getEpochMillis() + Clock.MAX_SKEW_MILLIS;
   }
 
   public boolean hasRecord(int kind) {

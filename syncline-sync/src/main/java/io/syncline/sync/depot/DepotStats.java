@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param unappliedByteCount the part of the log that {@code data.db} does not reflect yet
  * @param streamCount the number of entries in the full version vector
  * @param peers every other unrevoked depot
- * @param recentRounds the latest device rounds that this depot served, oldest first
+ * @param recentRoundMillis the durations of the latest rounds that this depot served
  * @param clockLeadMillis this depot's time minus the time that the depots agree on
  */
 public record DepotStats(
@@ -30,7 +30,7 @@ public record DepotStats(
     int streamCount,
     Counters counters,
     List<Peer> peers,
-    List<Round> recentRounds,
+    List<Long> recentRoundMillis,
     long clockLeadMillis) {
   public boolean isReady() {
     return unavailableReason == null;
@@ -70,7 +70,4 @@ public record DepotStats(
       boolean isConnected,
       long lastContactMillis,
       long lagEntryCount) {}
-
-  /** A device's round, with the duration that the device measured. */
-  public record Round(int siteId, long endMillis, long durationMillis) {}
 }

@@ -83,15 +83,17 @@ public final class FleetStatus {
     return records;
   }
 
-  /** Stores the records that are later than the stored ones, and returns whether there was one. */
+  /** Merges {@code records} with the stored ones, and returns whether one of those changed. */
   static boolean mergeRecords(StreamLog log, List<SiteRecord> records, int sourceId) {
     boolean hasChanged = false;
     for (SiteRecord item : records) {
       int kind = item.getBodyCase().getNumber();
       hasChanged |=
-          log.getSiteRecords()
-              .mergeRecord(
-                  kind, item.getSiteId(), item.getEpochMillis(), sourceId, item.toByteArray());
+          item.hasRounds()
+              ? RoundRecords.mergeRecord(log.getSiteRecords(), item, sourceId)
+              : log.getSiteRecords()
+                  .mergeRecord(
+                      kind, item.getSiteId(), item.getEpochMillis(), sourceId, item.toByteArray());
     }
     return hasChanged;
   }

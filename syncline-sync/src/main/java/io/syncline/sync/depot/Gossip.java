@@ -15,6 +15,7 @@ import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.protocol.wire.SiteRecord;
+import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.protocol.wire.Vector;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.EventLoop;
@@ -349,6 +350,18 @@ final class Gossip implements NeighborDialer.Network {
     item.setSiteId(siteId)
         .setDepotId(services.getSiteId())
         .setEpochMillis(clockMonitor.getAgreedClock().getEpochMillis());
+  }
+
+  /** Spreads a site's status, and in the same commit the round that it ends, if any. */
+  CompletableFuture<Void> publishReport(int siteId, Status status, boolean isRoundEnd) {
+    SiteRecord.Builder item = SiteRecord.newBuilder().setStatus(status);
+    if (!isRoundEnd || siteId == services.getSiteId()) {
+      return publishSiteRecord(siteId, item);
+    }
+    dateSiteRecord(siteId, item);
+    SiteRecord report = item.build();
+    return mergeSiteRecords(
+        List.of(report, RoundRecords.createRecord(report)), services.getSiteId());
   }
 
   /** Dates a record about {@code siteId} and spreads it. */

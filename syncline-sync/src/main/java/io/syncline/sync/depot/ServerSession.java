@@ -19,7 +19,6 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Refusal;
 import io.syncline.sync.protocol.wire.Report;
 import io.syncline.sync.protocol.wire.ReportReply;
-import io.syncline.sync.protocol.wire.SiteRecord;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.protocol.wire.Upload;
 import io.syncline.sync.protocol.wire.Welcome;
@@ -383,7 +382,7 @@ final class ServerSession implements Link.Listener {
     }
     if (report.getIsRoundEnd()) {
       isInRound = false;
-      depot.getStatistics().recordRound(siteId, report.getStatus().getDurationMillis());
+      depot.getStatistics().recordRound(report.getStatus().getDurationMillis());
     } else if (isWatching && rangeSender.isDrained() && !partitions.isOutdated()) {
       completeMillis = depot.getGossip().computeCompleteMillis();
     }
@@ -395,7 +394,7 @@ final class ServerSession implements Link.Listener {
                 unused ->
                     depot
                         .getGossip()
-                        .publishSiteRecord(siteId, SiteRecord.newBuilder().setStatus(status))),
+                        .publishReport(siteId, status.build(), report.getIsRoundEnd())),
         unused -> answerReport());
   }
 

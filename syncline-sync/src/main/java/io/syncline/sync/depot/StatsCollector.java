@@ -18,7 +18,7 @@ final class StatsCollector {
   private static final int MAX_RECENT_ROUND_COUNT = 1_000;
 
   private final NodeServices services;
-  private final Deque<DepotStats.Round> recentRounds = new ArrayDeque<>();
+  private final Deque<Long> recentRoundMillis = new ArrayDeque<>();
   private final Map<Integer, Long> lastContactMillis = new HashMap<>();
   private long roundCount;
   private long clockRefusalCount;
@@ -33,12 +33,11 @@ final class StatsCollector {
     this.services = services;
   }
 
-  void recordRound(int siteId, long durationMillis) {
+  void recordRound(long durationMillis) {
     roundCount++;
-    recentRounds.add(
-        new DepotStats.Round(siteId, services.getClock().getEpochMillis(), durationMillis));
-    if (recentRounds.size() > MAX_RECENT_ROUND_COUNT) {
-      recentRounds.remove();
+    recentRoundMillis.add(durationMillis);
+    if (recentRoundMillis.size() > MAX_RECENT_ROUND_COUNT) {
+      recentRoundMillis.remove();
     }
   }
 
@@ -93,7 +92,7 @@ final class StatsCollector {
         services.getLog().getHeads().getStreamIds().size(),
         createCounters(depot.getIngestor()),
         listPeers(gossip),
-        List.copyOf(recentRounds),
+        List.copyOf(recentRoundMillis),
         depot.getClockMonitor().getAgreedClock().getLeadMillis());
   }
 

@@ -1,0 +1,33 @@
+package io.syncline.cli.admin;
+
+import io.syncline.core.util.Text;
+import java.util.OptionalLong;
+
+/**
+ * The rounds that the page shows.
+ *
+ * @param fromMillis the earliest start of a round; by default a day before {@code toMillis}
+ * @param toMillis the exclusive limit of a round's start; by default the present
+ * @param searchText a lower-case part of the name of a round's device or depot
+ * @param listsAllRounds false for only the slowest round of each device
+ */
+record RoundQuery(
+    OptionalLong fromMillis,
+    OptionalLong toMillis,
+    String searchText,
+    boolean listsAllRounds,
+    TablePage page) {
+
+  static RoundQuery parseQuery(QueryParameters parameters) {
+    String rounds = parameters.getText("rounds", "slowest");
+    if (!rounds.equals("slowest") && !rounds.equals("all")) {
+      throw new IllegalArgumentException(Text.format("rounds=%s must be slowest or all", rounds));
+    }
+    return new RoundQuery(
+        parameters.parseEpochMillis("from"),
+        parameters.parseEpochMillis("to"),
+        parameters.getSearchText("round_search"),
+        rounds.equals("all"),
+        TablePage.parsePage(parameters, "round_page"));
+  }
+}

@@ -1,0 +1,128 @@
+package io.syncline.cli.admin;
+
+import io.syncline.cli.output.Report;
+import io.syncline.cli.report.FleetMember;
+import io.syncline.sync.depot.RoundHistory;
+import io.syncline.sync.depot.RoundHistory.Round;
+import io.syncline.sync.security.SiteIdentity;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a {@link RoundQuery} with a report whose size does not depend on the fleet's. */
+final class SyncTimes {
+  private static final long DEFAULT_PERIOD_MILLIS = Duration.ofDays(1).toMillis();
+  private static final int CHART_INTERVAL_COUNT = 144;
+  private static final Comparator<DeviceRound> SLOWEST_FIRST =
+      Comparator.comparingInt((DeviceRound item) -> item.round().durationMillis()).reversed();
+
+  private final RoundQuery query;
+  private final long fromMillis;
+  private final long toMillis;
+  private final Map<Integer, String> namesBySiteId = new HashMap<>();
+  private final Set<Integer> depotIds = new HashSet<>();
+  private final Set<Integer> matchingSiteIds = new HashSet<>();
+
+  private record DeviceRound(int siteId, Round round) {}
+
+  SyncTimes(RoundQuery query, Instant time, List<FleetMember> members) {
+    this.query = query;
+    toMillis = query.toMillis().orElse(time.toEpochMilli());
+    fromMillis = query.fromMillis().orElse(toMillis - DEFAULT_PERIOD_MILLIS);
+    for (FleetMember member : members) {
+      SiteIdentity identity = member.identity();
+      namesBySiteId.put(identity.siteId(), identity.name());
+      if (identity.role().isDepot()) {
+        depotIds.add(identity.siteId());
+      }
+      if (identity.name().toLowerCase(Locale.ROOT).contains(query.searchText())) {
+        matchingSiteIds.add(identity.siteId());
+      }
+    }
+  }
+
+  /** The percentiles, the chart's intervals and the table describe the same rounds. */
+  Report createReport(Stream<RoundHistory> histories) {
+    List<DeviceRound> rounds =
+        histories
+            .filter(history -> !depotIds.contains(history.siteId()))
+            .flatMap(this::selectRounds)
+            .sorted(SLOWEST_FIRST)
+            .toList();
+    return describeDurations(rounds)
+        .addField("from", Instant.ofEpochMilli(fromMillis))
+        .addField("to", Instant.ofEpochMilli(toMillis))
+        .addField("intervals", describeIntervals(rounds))
+        .addField(
+            "rounds", query.page().selectRows(rounds).stream().map(this::describeRound).toList());
+  }
+
+  private Stream<DeviceRound> selectRounds(RoundHistory history) {
+    // Without a limit, the period includes the rounds of a depot whose clock is slightly ahead.
+    long limitMillis = query.toMillis().orElse(Long.MAX_VALUE);
+    boolean isDeviceMatching = matchingSiteIds.contains(history.siteId());
+    Stream<DeviceRound> rounds =
+        history.rounds().stream()
+            .filter(round -> round.startMillis() >= fromMillis && round.startMillis() < limitMillis)
+            .filter(round -> isDeviceMatching || matchingSiteIds.contains(round.depotId()))
+            .map(round -> new DeviceRound(history.siteId(), round));
+    return query.listsAllRounds() ? rounds : rounds.min(SLOWEST_FIRST).stream();
+  }
+
+  /** Describes each of the period's equal intervals in which a round has started. */
+  private List<Report> describeIntervals(List<DeviceRound> rounds) {
+    return rounds.stream()
+        .collect(Collectors.groupingBy(this::getIntervalIndex, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(group -> describeDurations(group).addField("slowest", describeRound(group.get(0))))
+        .toList();
+  }
+
+  private long getIntervalIndex(DeviceRound item) {
+    return Math.min(
+        CHART_INTERVAL_COUNT - 1,
+        (item.round().startMillis() - fromMillis)
+            * CHART_INTERVAL_COUNT
+            / Math.max(1, toMillis - fromMillis));
+  }
+
+  private static Report describeDurations(List<DeviceRound> slowestFirst) {
+    return new Report()
+        .addField("count", slowestFirst.size())
+        .addField("median_millis", findPercentile(slowestFirst, 50))
+        .addField("p99_millis", findPercentile(slowestFirst, 99));
+  }
+
+  private static @Nullable Integer findPercentile(List<DeviceRound> slowestFirst, int percentile) {
+    int count = slowestFirst.size();
+    return count == 0
+        ? null
+        : slowestFirst
+            .get(count - 1 - Percentiles.computeIndex(percentile, count))
+            .round()
+            .durationMillis();
+  }
+
+  private Report describeRound(DeviceRound item) {
+    return new Report()
+        .addField("name", getSiteName(item.siteId()))
+        .addField("depot", getSiteName(item.round().depotId()))
+        .addField("start_time", Instant.ofEpochMilli(item.round().startMillis()))
+        .addField("duration_millis", item.round().durationMillis());
+  }
+
+  private String getSiteName(int siteId) {
+    return namesBySiteId.getOrDefault(siteId, "site " + siteId);
+  }
+}
