@@ -90,7 +90,10 @@ final class CommandRunner implements AutoCloseable {
   }
 
   static void killProcess(Process process) {
-    process.destroyForcibly().onExit().join();
+    // On JDK 17, onExit() of an exited process awaits any process that has reused its id.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   private ProcessBuilder createBuilder(Duration clockOffset, Object... arguments)
