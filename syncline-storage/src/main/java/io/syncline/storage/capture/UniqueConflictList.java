@@ -51,6 +51,54 @@ final class UniqueConflictList {
     return createListTest(matchIndexNames(selected));
   }
 
+  /** Returns the condition that the row {@code listed} also conflicts under {@code index}. */
+  String matchRowListedUnder(UniqueIndex index) {
+    return Text.format(
+        "EXISTS(SELECT 1 FROM %s WHERE %s AND (%s)=(%s))",
+        name,
+        matchIndexNames(List.of(index)),
+        table.listHelperKeyNames(),
+        String.join(",", table.getHelperKeyValues("listed")));
+  }
+
+  /**
+   * Returns the condition that the row with an INSERT's key matches under {@code index}. The list
+   * omits that row.
+   */
+  String createKeyRowMatchTest(UniqueIndex index) {
+    return "EXISTS(" + selectMatches(index, true, "1", table.matchKey("t", "NEW")) + ")";
+  }
+
+  /**
+   * Returns the condition that an enforcing index of {@code selected} finds the row {@code listed}.
+   */
+  String matchEnforcedRow(List<UniqueIndex> selected) {
+    return matchIndexNames(selected.stream().filter(UniqueIndex::hasEnforcingIndex).toList())
+        + " AND NOT "
+        + createExemptionTest(
+            INDEX_NAME, List.of(table.getHelperKeyValues("listed"), table.getKeyValues("NEW")));
+  }
+
+  /** Returns the condition that the index {@code indexNameSql} exempts one of {@code keys}. */
+  String createExemptionTest(String indexNameSql, List<List<String>> keys) {
+    return Text.format(
+        "EXISTS(SELECT 1 FROM %s WHERE index_name=%s AND token IN (%s,'%s'))",
+        ExemptionWriter.EXEMPT_TABLE,
+        indexNameSql,
+        keys.stream()
+            .map(key -> KeyTokens.formatExpression(table, key))
+            .collect(Collectors.joining(",")),
+        KeyTokens.WILDCARD_TOKEN);
+  }
+
+  String createFreeKeyTest(boolean isInsert) {
+    String isAbsent =
+        Text.format(
+            "NOT EXISTS(SELECT 1 FROM %s AS t WHERE %s)",
+            table.getQuotedName(), table.matchKey("t", "NEW"));
+    return isInsert ? isAbsent : "(" + table.matchKey("OLD", "NEW") + " OR " + isAbsent + ")";
+  }
+
   static String matchIndexNames(List<UniqueIndex> selected) {
     return selected.stream()
         .map(index -> quoteString(index.getEnforcingIndexName()))

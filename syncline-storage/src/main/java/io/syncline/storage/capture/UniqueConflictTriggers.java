@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  * <p>A trigger cannot read the statement's conflict clause, but its own statements inherit it. It
  * therefore inserts a conflicting row into a one-row <i>probe</i> table: OR ABORT, OR FAIL and OR
  * ROLLBACK raise an error, OR IGNORE changes no row, and OR REPLACE changes one. It cannot detect
- * an upsert clause, so it leaves an INSERT whose key exists to SQLite.
+ * an upsert clause, so it leaves an INSERT whose key exists to SQLite and the {@link UpsertGuard}.
  */
 final class UniqueConflictTriggers {
   private final CapturedTable table;
@@ -27,6 +27,7 @@ final class UniqueConflictTriggers {
   private final CandidateTable candidate;
   private final UniqueConflictList conflicts;
   private final DuplicateRemover remover;
+  private final UpsertGuard upsertGuard;
   private final Map<Position, List<UniqueIndex>> indexesByPosition;
 
   /** Takes {@code indexes}, at least one, in the order in which SQLite checks them. */
@@ -39,6 +40,7 @@ final class UniqueConflictTriggers {
     indexesByPosition =
         indexes.stream()
             .collect(Collectors.groupingBy(index -> KeyCheckOrder.findPosition(database, index)));
+    upsertGuard = new UpsertGuard(table, indexes, indexesByPosition, conflicts);
   }
 
   /** Returns whether the BEFORE triggers must fire after those of {@link AssignedKeys}. */
@@ -54,18 +56,19 @@ final class UniqueConflictTriggers {
       statements.add(
           Text.format(
               "CREATE TABLE %1$s(%2$s UNIQUE); INSERT INTO %1$s VALUES(1)",
-              getProbeTable(index),
+              index.getProbeTable(),
               quoteIdentifier(index.getDescription().substring(prefixLength))));
     }
     if (indexes.stream().anyMatch(candidate::isNeededBy)) {
       statements.add(candidate.createTable());
     }
+    statements.addAll(upsertGuard.createTables());
     return statements;
   }
 
   /** Returns the BEFORE triggers in firing order. */
   List<String> createBeforeTriggers() {
-    List<String> triggers = new ArrayList<>();
+    List<String> triggers = new ArrayList<>(upsertGuard.createUpdateTriggers());
     for (boolean isInsert : List.of(true, false)) {
       triggers.addAll(conflicts.createBeforeTriggers(isInsert));
       indexes.stream()
@@ -73,6 +76,7 @@ final class UniqueConflictTriggers {
           .forEach(index -> triggers.add(createDeclaredErrorTrigger(index, isInsert)));
       triggers.add(createExemptRowTrigger(isInsert));
     }
+    triggers.addAll(upsertGuard.createInsertTriggers());
     List<UniqueIndex> unorderedIndexes = indexesByPosition.get(Position.UNSUPPORTED);
     if (unorderedIndexes != null) {
       triggers.add(createDoubleMatchTrigger(unorderedIndexes));
@@ -106,7 +110,7 @@ final class UniqueConflictTriggers {
         "declared_" + index.number(),
         isInsert,
         conflicts.createConflictTest(List.of(index)),
-        List.of(insertProbe(index, index.constraint().conflictAction(), "1")));
+        List.of(index.insertProbe(index.constraint().conflictAction(), "1")));
   }
 
   /** Fails each INSERT that, as an upsert, would update a row which depends on the check order. */
@@ -118,39 +122,19 @@ final class UniqueConflictTriggers {
     return conflicts.createBeforeTrigger(
         "double_match",
         true,
-        conflicts.createConflictTest(unorderedIndexes) + " AND NOT " + createFreeKeyTest(true),
+        conflicts.createConflictTest(unorderedIndexes)
+            + " AND NOT "
+            + conflicts.createFreeKeyTest(true),
         List.of("SELECT RAISE(ABORT," + SqlText.quoteString(message) + ")"));
   }
 
   /** Stops a write that no index would stop, because each of its conflicts has an exempt row. */
   private String createExemptRowTrigger(boolean isInsert) {
-    String isEnforced =
-        Text.format(
-            "%s AND NOT EXISTS(SELECT 1 FROM %s WHERE index_name=%s AND token IN (%s,%s,'%s'))",
-            UniqueConflictList.matchIndexNames(
-                indexes.stream().filter(UniqueIndex::hasEnforcingIndex).toList()),
-            ExemptionWriter.EXEMPT_TABLE,
-            UniqueConflictList.INDEX_NAME,
-            KeyTokens.formatExpression(table, table.getHelperKeyValues("listed")),
-            KeyTokens.formatExpression(table, table.getKeyValues("NEW")),
-            KeyTokens.WILDCARD_TOKEN);
-    // An upsert would update the key's row, where SQLite updates the exempt one.
-    List<String> stoppedCases = new ArrayList<>(List.of(createFreeKeyTest(isInsert)));
-    for (UniqueIndex index : indexesByPosition.getOrDefault(Position.BEFORE_KEY, List.of())) {
-      if (isInsert) {
-        stoppedCases.add(
-            conflicts.createConflictTest(List.of(index))
-                + " AND NOT EXISTS("
-                + index.selectDuplicatesOfStoredRow("1")
-                + ")");
-      }
-    }
-    String canIgnore = stoppedCases.size() > 1 ? " AND " + stoppedCases.get(0) : "";
     List<String> body = new ArrayList<>();
     for (UniqueIndex index : indexes) {
       String hasConflict = conflicts.createConflictTest(List.of(index));
-      body.add(insertProbe(index, "abort", hasConflict));
-      body.add("SELECT RAISE(IGNORE) WHERE NOT changes() AND " + hasConflict + canIgnore);
+      body.add(index.insertProbe("abort", hasConflict));
+      body.add("SELECT RAISE(IGNORE) WHERE NOT changes() AND " + hasConflict);
     }
     return conflicts.createBeforeTrigger(
         "exempt",
@@ -158,8 +142,8 @@ final class UniqueConflictTriggers {
         Text.format(
             "%s AND NOT %s AND %s",
             conflicts.createListTest("1"),
-            conflicts.createListTest(isEnforced),
-            CapturedTable.joinTerms("OR", stoppedCases)),
+            conflicts.createListTest(conflicts.matchEnforcedRow(indexes)),
+            conflicts.createFreeKeyTest(isInsert)),
         body);
   }
 
@@ -167,7 +151,7 @@ final class UniqueConflictTriggers {
   private String createStoredDuplicateTrigger(UniqueIndex index, boolean isInsert) {
     String hasDuplicate = "EXISTS(" + index.selectDuplicatesOfStoredRow("1") + ")";
     List<String> body = new ArrayList<>();
-    body.add(insertProbe(index, "abort", "1"));
+    body.add(index.insertProbe("abort", "1"));
     body.addAll(
         remover.removeRows(
             index.selectDuplicatesOfStoredRow(String.join(",", table.getKeyValues("t")))
@@ -180,34 +164,13 @@ final class UniqueConflictTriggers {
     if (SqlStatement.parse(table.definition().sql()).containsSequence("DELETE", "CASCADE")) {
       // The DELETE of a duplicate can have cascaded to the stored row.
       body.add(
-          "SELECT RAISE(ABORT,'FOREIGN KEY constraint failed') WHERE " + createFreeKeyTest(true));
+          "SELECT RAISE(ABORT,'FOREIGN KEY constraint failed') WHERE "
+              + conflicts.createFreeKeyTest(true));
     }
     return conflicts.createAfterTrigger(
         "duplicate_" + index.number(),
         isInsert,
         conflicts.createConflictTest(List.of(index)) + " AND " + hasDuplicate,
         body);
-  }
-
-  private String createFreeKeyTest(boolean isInsert) {
-    String isAbsent =
-        Text.format(
-            "NOT EXISTS(SELECT 1 FROM %s AS t WHERE %s)",
-            table.getQuotedName(), table.matchKey("t", "NEW"));
-    return isInsert ? isAbsent : "(" + table.matchKey("OLD", "NEW") + " OR " + isAbsent + ")";
-  }
-
-  /** Returns a conflicting insert, whose clause is {@code defaultAction} unless it inherits one. */
-  private String insertProbe(UniqueIndex index, String defaultAction, String condition) {
-    return Text.format(
-        "INSERT OR %s INTO %s SELECT 1 WHERE %s", defaultAction, getProbeTable(index), condition);
-  }
-
-  /** SQLite reports a probe as TABLE.COLUMN, so this name ends the message like SQLite's own. */
-  private String getProbeTable(UniqueIndex index) {
-    return quoteIdentifier(
-        table.getObjectName("unique_" + index.number())
-            + " UNIQUE constraint failed: "
-            + table.table().getName());
   }
 }

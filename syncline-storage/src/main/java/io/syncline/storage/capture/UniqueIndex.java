@@ -266,6 +266,20 @@ record UniqueIndex(
         .collect(Collectors.joining(", "));
   }
 
+  /** Returns a conflicting insert, whose clause is {@code defaultAction} unless it inherits one. */
+  String insertProbe(String defaultAction, String condition) {
+    return Text.format(
+        "INSERT OR %s INTO %s SELECT 1 WHERE %s", defaultAction, getProbeTable(), condition);
+  }
+
+  /** SQLite reports a probe as TABLE.COLUMN, so this name ends the message like SQLite's own. */
+  String getProbeTable() {
+    return quoteIdentifier(
+        table.getObjectName("unique_" + number)
+            + " UNIQUE constraint failed: "
+            + table.table().getName());
+  }
+
   boolean isColumn(List<Token> term) {
     return term.size() == 1 && table.definition().findColumn(term.get(0).getName()).isPresent();
   }
