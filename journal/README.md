@@ -17,6 +17,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Adoption](adoption.md) | How does an existing database become a replica without a rebuild of its tables? |
 | [Capture triggers](capture-triggers.md) | How do triggers record every write, when AFTER triggers alone miss some? |
 | [Assigned keys](assigned-keys.md) | How do offline sites assign distinct integer keys? |
+| [Upserts and exempt rows](upserts-and-exempt-rows.md) | How can a trigger stop an upsert that it cannot see? |
 | [UNIQUE by triggers](unique-triggers.md) | How closely can triggers imitate a unique index? |
 | [Costs of capture](capture-costs.md) | What makes large values, connections and migrations expensive, and what would remove it? |
 | [Enforcing indexes](enforcing-indexes.md) | How can SQLite enforce UNIQUE in a table that holds merged duplicates? |
