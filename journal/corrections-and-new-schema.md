@@ -94,3 +94,13 @@ The run limit was not the only source of false entries:
 | All of an edit on which the file fails is missed | Its other columns show | Only the columns that the file uses are listed |
 
 The obvious history for mig44, a file that fires the trigger, listed nothing even before the fix. A file that moves the row without that column did.
+
+## Groups that the search cannot split
+
+mig46 was a wrong claim, and no better search could end it: even in one rotation of three values, two can be in effect.
+
+| Option | Outcome |
+|---|---|
+| Try every subset | Chosen for up to 8 writes, or 254 runs, and only in a group that changes a lost value. It shortens the list |
+| Give only larger groups another reason | Rejected. A minimal group does not show that each member is lost |
+| List every member of a group as `possibly_missed` | Chosen. `is_insert` stores it with an offset of 4, so the table and the notice keep their columns. An earlier version that traces such a correction to its authors keeps the reason |

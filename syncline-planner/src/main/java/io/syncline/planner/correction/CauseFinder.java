@@ -33,7 +33,9 @@ import java.util.stream.Stream;
 /**
  * Finds the late writes on which a part of the file's result depends, so that their authors can be
  * told that it does not show. It undoes late writes in copies of the shadow, runs the file on each,
- * and bisects the ranges of writes that change that part.
+ * and bisects the ranges of writes that change that part. A write is listed as {@code
+ * missed_migration} only if it alone changes it, and as {@code possibly_missed} if the file ran
+ * only with its whole group.
  *
  * <p>A long search proceeds in steps, between which corrections continue. Each step records the
  * causes that it has found, so that the next one skips them.
@@ -61,6 +63,7 @@ final class CauseFinder {
    * @param caseName its description for {@link ListedRows#addCase}
    * @param correctionClock that of the correction in which it has lost, which rules out the writes
    *     that earlier ones carried; 0 if it was withheld
+   * @param isCertainLoss false if a later migration has listed it only as {@code possibly_missed}
    * @param isReplacedByAuthor matches a late write whose author has replaced it on the new schema
    */
   record Effect(
@@ -68,6 +71,7 @@ final class CauseFinder {
       String caseName,
       List<Integer> columnIds,
       long correctionClock,
+      boolean isCertainLoss,
       BiPredicate<RowId, Cell> isReplacedByAuthor) {}
 
   /** How a changed row relates to the rows of the effects. It only orders the search. */
@@ -305,6 +309,7 @@ final class CauseFinder {
                       isIntermediate.and(index -> undone.hasSameEffect(finalOutcome, index))));
     }
     List<Effect> changedEffects = indexes.stream().map(effects::get).toList();
+    boolean isSoleCause = before != null && cause.changeIds().size() == 1;
     for (int changeId : cause.changeIds()) {
       shadow
           .getDatabase()
@@ -317,6 +322,7 @@ final class CauseFinder {
                     tryListChange(
                         row,
                         columnId,
+                        isSoleCause,
                         changedEffects.stream()
                             .filter(effect -> effect.correctionClock <= result.getLong(3))
                             .toList());
@@ -326,20 +332,29 @@ final class CauseFinder {
     }
   }
 
-  private boolean tryListChange(RowId row, int columnId, List<Effect> changedEffects) {
+  private boolean tryListChange(
+      RowId row, int columnId, boolean isSoleCause, List<Effect> changedEffects) {
     RowState state = shadow.readRow(row);
     Cell cell = state.findCell(columnId);
     // An INSERT is in effect even if the new schema has replaced a value computed for its row.
-    if (changedEffects.stream()
-        .allMatch(
-            effect ->
-                cell != null
-                    ? effect.isReplacedByAuthor.test(row, cell)
-                    : effect.correctionClock != 0 && effect.row.equals(row))) {
+    List<Effect> lostEffects =
+        changedEffects.stream()
+            .filter(
+                effect ->
+                    cell != null
+                        ? !effect.isReplacedByAuthor.test(row, cell)
+                        : effect.correctionClock == 0 || !effect.row.equals(row))
+            .toList();
+    if (lostEffects.isEmpty()) {
       return false;
     }
-    listedRows.addWrites(
-        new Row(row.tableId(), cell != null ? RowState.ofUpdate(row.key(), List.of(cell)) : state));
+    Row writes =
+        new Row(row.tableId(), cell != null ? RowState.ofUpdate(row.key(), List.of(cell)) : state);
+    if (isSoleCause && lostEffects.stream().anyMatch(Effect::isCertainLoss)) {
+      listedRows.addWrites(writes);
+    } else {
+      listedRows.addPossiblyMissedWrites(writes);
+    }
     return true;
   }
 

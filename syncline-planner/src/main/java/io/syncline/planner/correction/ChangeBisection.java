@@ -1,6 +1,7 @@
 package io.syncline.planner.correction;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result, which is compared with {@code equals}
  */
 final class ChangeBisection<R> {
+  /** A group of up to this many changes is split by trying every subset: at most 254 runs. */
+  static final int MAX_EXHAUSTIVE_GROUP_SIZE = 8;
+
   private final List<Integer> changeIds;
   private final Function<List<Integer>, Optional<R>> experiment;
 
@@ -33,7 +37,7 @@ final class ChangeBisection<R> {
   /**
    * Changes that turn {@code before} into {@code after}.
    *
-   * @param changeIds one change, and those without which the experiment fails on it
+   * @param changeIds one change, or a group that the search cannot split
    * @param before null if the experiment fails without any change
    */
   record Cause<R>(List<Integer> changeIds, @Nullable R before, R after) {}
@@ -88,7 +92,22 @@ final class ChangeBisection<R> {
         return true;
       }
     }
-    return end - start > 1 && isolateGroup(start, end) < end;
+    return end - start > 1 && (isolateGroup(start, end) < end || trySplitAtAnySubset(start, end));
+  }
+
+  /** {@link #isolateGroup} has already tried to remove each single change. */
+  private boolean trySplitAtAnySubset(int start, int end) {
+    List<Integer> ids = List.copyOf(changeIds.subList(start, end));
+    if (ids.size() > MAX_EXHAUSTIVE_GROUP_SIZE) {
+      return false;
+    }
+    for (long mask = 1; mask < (1L << ids.size()) - 1; mask++) {
+      List<Integer> subset = BitSet.valueOf(new long[] {mask}).stream().mapToObj(ids::get).toList();
+      if (subset.size() > 1 && tryRemove(subset, end)) {
+        return trySplit(end - subset.size());
+      }
+    }
+    return false;
   }
 
   /**

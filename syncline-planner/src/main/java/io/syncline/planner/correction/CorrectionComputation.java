@@ -156,7 +156,12 @@ final class CorrectionComputation {
             if (!isShown && listedRows.addCase(row, caseName)) {
               withheldEffects.add(
                   new CauseFinder.Effect(
-                      row, caseName, deviation.columnIds(), 0, (causeRow, write) -> false));
+                      row,
+                      caseName,
+                      deviation.columnIds(),
+                      0,
+                      /* isCertainLoss= */ true,
+                      (causeRow, write) -> false));
             }
           });
     }

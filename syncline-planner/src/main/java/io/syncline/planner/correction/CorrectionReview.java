@@ -9,6 +9,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.LateEditQueue.Row;
 import java.util.ArrayList;
@@ -85,13 +86,21 @@ final class CorrectionReview {
   /** A later migration takes a correction as a late edit, and can list it. It knows no author. */
   private void traceListedCells(Database database) {
     database.forEachRow(
-        "SELECT table_id, row_key, column_id, clock FROM _syncline_missed WHERE site_id = ?",
+        "SELECT table_id, row_key, column_id, clock, "
+            + DroppedValues.IS_CERTAIN_SQL
+            + " FROM _syncline_missed WHERE site_id = ?",
         result -> {
           RowId row = new RowId(result.getInt(0), RowKey.fromBytes(result.getBytes(1)));
           long clock = result.getLong(3);
           String caseName = "listing " + result.getInt(2) + " " + clock;
           if (listedRows.addCase(row, caseName)) {
-            addLostEffect(row, caseName, result.getInt(2), clock, (causeRow, write) -> false);
+            addLostEffect(
+                row,
+                caseName,
+                result.getInt(2),
+                clock,
+                result.getBoolean(4),
+                (causeRow, write) -> false);
           }
         },
         migration.getCorrectionSiteId());
@@ -134,6 +143,7 @@ final class CorrectionReview {
       String caseName,
       int columnId,
       long clock,
+      boolean isCertainLoss,
       BiPredicate<RowId, Cell> isReplacedByAuthor) {
     // The clock of a write that follows a late edit does not tell which correction has made it.
     lostEffects.add(
@@ -142,6 +152,7 @@ final class CorrectionReview {
             caseName,
             List.of(columnId),
             clock <= migration.getResidualEffects().clock() ? clock : 1,
+            isCertainLoss,
             isReplacedByAuthor));
   }
 
@@ -194,6 +205,7 @@ final class CorrectionReview {
           formatLossCase(cell),
           cell.columnId(),
           clock,
+          /* isCertainLoss= */ true,
           (causeRow, write) ->
               write.timestamp().siteId() == winnerId
                   && (causeRow.equals(row) || cell.requireValue().equals(write.value())));

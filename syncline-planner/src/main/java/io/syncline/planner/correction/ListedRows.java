@@ -17,7 +17,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Collects in a scratch database the late writes to list as {@code missed_migration}. */
+/**
+ * Collects in a scratch database the late writes to list as {@code missed_migration} or {@code
+ * possibly_missed}.
+ */
 final class ListedRows implements AutoCloseable {
   private final Replica replica;
   private final Migration migration;
@@ -44,6 +47,10 @@ final class ListedRows implements AutoCloseable {
 
   void addWrites(Row row) {
     missedEdits.listWrites(migration, row);
+  }
+
+  void addPossiblyMissedWrites(Row row) {
+    missedEdits.listPossiblyMissedWrites(migration, row);
   }
 
   /** Adds the late edits of a shadow that was never corrected. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -77,6 +78,33 @@ class ChangeBisectionTest {
       assertThat(bisection.findNextCause(Set.of()).orElseThrow().changeIds())
           .hasSameElementsAs(changeIds);
     }
+  }
+
+  @Test
+  void splitsEveryPairOfGroupsUpToMaxSize() {
+    for (int size = 2; size <= ChangeBisection.MAX_EXHAUSTIVE_GROUP_SIZE; size++) {
+      List<Integer> changeIds = IntStream.range(0, size).boxed().toList();
+      int fullMask = (1 << size) - 1;
+      for (int causeMask = 1; causeMask < fullMask; causeMask++) {
+        Map<Integer, Boolean> resultsByMask =
+            Map.of(0, false, fullMask ^ causeMask, false, causeMask, true, fullMask, true);
+        ChangeBisection<Boolean> bisection =
+            new ChangeBisection<>(
+                changeIds,
+                applied -> Optional.ofNullable(resultsByMask.get(computeMask(applied))),
+                true,
+                ids -> List.of());
+        assertThat(bisection.startSearch(List.of())).isEmpty();
+        assertThat(computeMask(bisection.findNextCause(Set.of()).orElseThrow().changeIds()))
+            .as("size=%d", size)
+            .isEqualTo(causeMask);
+        assertThat(bisection.findNextCause(Set.of())).isEmpty();
+      }
+    }
+  }
+
+  private static int computeMask(List<Integer> ids) {
+    return ids.stream().mapToInt(id -> 1 << id).sum();
   }
 
   @Test

@@ -24,12 +24,24 @@ import java.util.stream.Stream;
  * edits that a migration missed.
  */
 public final class DroppedValues {
+  /** Added to is_insert for the reason {@code possibly_missed}. */
+  private static final int POSSIBLY_MISSED_OFFSET = 4;
+
+  /** The condition that a row's reason is not {@code possibly_missed}. */
+  public static final String IS_CERTAIN_SQL = "is_insert <= 1";
+
+  /** A SQL expression that is 1 for an INSERT, 0 for an UPDATE and -1 for a DELETE. */
+  static final String OPERATION_SQL =
+      "is_insert - iif(" + IS_CERTAIN_SQL + ", 0, " + POSSIBLY_MISSED_OFFSET + ")";
+
   /**
    * The FROM and WHERE clauses for the unacknowledged rows of both tables and their {@code reason}.
    */
   static final String LISTING_SQL =
       " (SELECT *, 'dropped' AS reason FROM _syncline_dropped"
-          + " UNION ALL SELECT *, 'missed_migration' FROM _syncline_missed) AS entry WHERE"
+          + " UNION ALL SELECT *, iif("
+          + IS_CERTAIN_SQL
+          + ", 'missed_migration', 'possibly_missed') FROM _syncline_missed) AS entry WHERE"
           + Acknowledgements.IS_OPEN_SQL;
 
   /** A SQL expression for {@link #getValueCount}. */
@@ -66,9 +78,7 @@ public final class DroppedValues {
     PendingUpdates.createTables(database);
   }
 
-  /**
-   * column_id is 0 for an edit without values. is_insert is 0 for an UPDATE and -1 for a DELETE.
-   */
+  /** column_id is 0 for an edit without values. {@link #OPERATION_SQL} decodes is_insert. */
   private static void createTable(Database database, String tableName) {
     database.executeScript(
         Text.format(
@@ -115,7 +125,8 @@ public final class DroppedValues {
     List<Object[]> formattedRows = new ArrayList<>();
     for (RowState row : rows) {
       for (Cell cell : selectSetCells(table, row)) {
-        formattedRows.add(formatRow(table, row, cell, getDroppedVersion(table, cell), nowMillis));
+        formattedRows.add(
+            formatRow(table, row, cell, getDroppedVersion(table, cell), nowMillis, 0));
       }
     }
     return formattedRows;
@@ -141,6 +152,16 @@ public final class DroppedValues {
 
   /** Stores the edits in {@code row} as missed by migration {@code version}. */
   void storeMissedEdits(Table table, RowState row, int version, long nowMillis) {
+    insertMissedRows(table, row, version, nowMillis, 0);
+  }
+
+  /** Like {@link #storeMissedEdits}, for edits that can be in effect. */
+  void storePossiblyMissedEdits(Table table, RowState row, int version, long nowMillis) {
+    insertMissedRows(table, row, version, nowMillis, POSSIBLY_MISSED_OFFSET);
+  }
+
+  private void insertMissedRows(
+      Table table, RowState row, int version, long nowMillis, int operationOffset) {
     List<Cell> cells = new ArrayList<>(row.cells());
     Stream.of(row.isVisible() ? row.insertTime() : null, row.deleteTime())
         .filter(Objects::nonNull)
@@ -148,7 +169,9 @@ public final class DroppedValues {
         .forEach(time -> cells.add(new Cell(0, time, Value.NULL)));
     for (Cell cell : cells) {
       metadata.addToCounter(
-          COUNTER_NAME, insertRow(MISSED_TABLE, formatRow(table, row, cell, version, nowMillis)));
+          COUNTER_NAME,
+          insertRow(
+              MISSED_TABLE, formatRow(table, row, cell, version, nowMillis, operationOffset)));
     }
   }
 
@@ -234,7 +257,7 @@ public final class DroppedValues {
   }
 
   private static Object[] formatRow(
-      Table table, RowState row, Cell cell, int version, long nowMillis) {
+      Table table, RowState row, Cell cell, int version, long nowMillis, int operationOffset) {
     Timestamp time = cell.timestamp();
     int operation = time.equals(row.deleteTime()) ? -1 : time.equals(row.insertTime()) ? 1 : 0;
     return new Object[] {
@@ -246,7 +269,7 @@ public final class DroppedValues {
       cell.requireValue(),
       version,
       nowMillis,
-      operation
+      operation + operationOffset
     };
   }
 

@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,11 +101,24 @@ public final class MissedEditStore {
 
   /** Lists every late write of {@code row}. */
   public void listWrites(Migration migration, LateEditQueue.Row row) {
-    checkRow(
-        migration,
-        migration.getResidualEffects(),
-        new TableUse(row.tableId(), Set.of(), Set.of(), true),
-        row.state());
+    store.storeMissedEdits(
+        migration.getCatalog().getTable(row.tableId()),
+        selectLateWrites(migration, row.state()),
+        migration.getVersion(),
+        clock.getEpochMillis());
+  }
+
+  /** Like {@link #listWrites}, with the reason {@code possibly_missed}. */
+  public void listPossiblyMissedWrites(Migration migration, LateEditQueue.Row row) {
+    store.storePossiblyMissedEdits(
+        migration.getCatalog().getTable(row.tableId()),
+        selectLateWrites(migration, row.state()),
+        migration.getVersion(),
+        clock.getEpochMillis());
+  }
+
+  private static RowState selectLateWrites(Migration migration, RowState row) {
+    return selectWrites(row, time -> keepIfLate(migration.getResidualEffects(), time) != null);
   }
 
   /** At headquarters: lists what {@code source} lists, and tells the authors. */
@@ -435,7 +447,7 @@ public final class MissedEditStore {
             + Acknowledgements.IS_OPEN_SQL,
         row ->
             Text.format(
-                "the migration to schema version %d has missed late edits; correct the rows that 'syncline quarantine' lists as missed_migration, then run it with --acknowledge",
+                "the migration to schema version %d has missed late edits; correct the rows that 'syncline quarantine' lists as missed_migration, check any that it lists as possibly_missed, then run it with --acknowledge",
                 row.getInt(0)),
         Migration.AUTHOR_SITE_ID);
   }

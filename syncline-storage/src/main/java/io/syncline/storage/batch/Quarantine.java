@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
  * {@code predecessor}, {@code missing_sibling}, {@code history} (awaiting collected row clocks),
  * {@code apply_error}, {@code revoked_depot}, {@code ready} (awaiting replay), {@code missing_row},
- * {@code lost_row}, {@code dropped} and {@code missed_migration}.
+ * {@code lost_row}, {@code dropped}, {@code missed_migration} and {@code possibly_missed}.
  */
 public final class Quarantine {
 
@@ -51,7 +51,8 @@ public final class Quarantine {
    * A count for one reason, version and author.
    *
    * @param schemaVersion the version that the batches require, or that dropped or missed the values
-   * @param count edits, or values for the reasons {@code dropped} and {@code missed_migration}
+   * @param count edits, or values for the reasons {@code dropped}, {@code missed_migration} and
+   *     {@code possibly_missed}
    */
   public record Group(
       String reason, int schemaVersion, int siteId, long count, @Nullable String error) {}
@@ -206,7 +207,9 @@ public final class Quarantine {
   public void forEachDroppedValue(long offset, int limit, Consumer<Entry> consumer) {
     Catalog catalog = schema.getCatalog();
     database.forEachRow(
-        "SELECT table_id, row_key, column_id, clock, site_id, value, dropped_version, is_insert, reason FROM"
+        "SELECT table_id, row_key, column_id, clock, site_id, value, dropped_version, "
+            + DroppedValues.OPERATION_SQL
+            + ", reason FROM"
             + DroppedValues.LISTING_SQL
             + "LIMIT ? OFFSET ?",
         row -> {
