@@ -52,3 +52,30 @@ The first parallel version read through new connections, which do not see a migr
 A save to a table with a local trigger now repeats the staging, up to three times, from the same download. Continuous saves to such a table still discard it.
 
 Of the remaining 7.5 s, 4.3 pass until the download ends and 3.1 in the check and the load. A join of a 92 MB file takes 2.0 to 2.4 s, and its profile has no dominant method; it is unchanged.
+
+## At a larger scale
+
+These are single invocations of the unreleased 0.4.0, on a shared 32-core machine at a load near 20. The contents were right. No profile was recorded, and 0.3.0 did not run alternately with them.
+`backup` and `join` were not timed in these runs.
+
+### Catch-up
+
+`bench catch-up --gigabit --scale 0.25 --sources AUTOMATIC --repeats 1` took 22.9 s and 39.5 CPU seconds for 20 million missed edits. The laptop and the depot shared four cores, and their files were on tmpfs.
+The laptop received 446 MB and used 570 MB of memory. Its slowest save took 0.49 s.
+
+| Phase, from the benchmark's events | Seconds | Roofline |
+|---|---|---|
+| Until the snapshot starts to arrive | 6.6 | Not computed |
+| The download | 5.4 | The link needs 3.6 |
+| After the download: the cross-check, the load and the end of the round | 11.0 | Not computed |
+
+**The target of 25 s at full size is almost certainly missed**, because a quarter of the size nearly uses it up. If the last two phases grow linearly, the full size takes
+72 to 92 s, depending on the first. That is an extrapolation. The link needs about half of the target, so the other phases must overlap the download. The last is the largest, and should be profiled first.
+
+### A full-text index
+
+`bench reconnect --full-text-index --scale 0.5 --repeats 2`, on the disk: a warm sync took 8.0 and 8.9 s, and the baseline 1.5 and 2.4 s, a ratio of 4.3.
+The syncs used 8.0 and 8.2 CPU seconds, so about one core. One table with a local trigger sends every table of its batches to the SQL writer.
+
+**That baseline has no full-text index**: `Fixture` creates it on the laptop only. So the benchmark cannot show whether a sync is as fast as plain SQLite with the same index, which is the target.
+It needs `FullTextIndex.createIndex` on the plain file too. The baseline writes one row with each statement, which is [slow with FTS5](local-trigger-queue.md#firing), so a fair one must also batch them.
