@@ -91,6 +91,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Records of 40,000 devices](device-records.md) | What must a laptop and the admin page know of every device? |
 | [The fleet's sync times](sync-times.md) | How does any depot know which laptop was slowest this morning? |
 | [Load on a depot](depot-load.md) | What do a bounded WAL and many watchers cost? |
+| [1,000 depots](thousand-depots.md) | Do 1,000 depot processes converge after faults? |
 | [Working day](working-day.md) | What does a constant flow of small edits cost a laptop? |
 
 ## Damage and recovery

@@ -1,6 +1,6 @@
-# Two limits of a loaded depot
+# Three limits of a loaded depot
 
-Both were measured on a 32-core machine that ran other work, in single runs. The load differed so much that only the CPU times
+They were measured on a 32-core machine that ran other work, mostly in single runs. The load differed so much that only the CPU times
 can be compared, and those only roughly.
 
 ## The WAL
@@ -64,3 +64,37 @@ A megabyte every 1.5 s for 1,000 watchers is over 5 Gbit/s, so the next step is 
 The depot used to report health meanwhile. `DeliveryLag` now follows a sample of each watcher's unsent intervals until all of it is sent. The time
 since the queue was last empty would have been simpler, but a busy depot's queues are never empty. The depot reports a problem only if most
 watchers lag, and at least two, because one can have a slow link of its own.
+
+### A second prototype
+
+It is **not in the product**, because speed changes wait for the open wrong answers. The depot keeps ten seconds of advances, and encodes each when the first
+watcher needs it. A watcher has a cursor into them. Its unsent intervals still decide what it gets, and it reads for itself only a large range, its own batch,
+the end of a part, or what has left the cache. With 100 watchers, in alternating runs at load averages of about 15 to 45, with unrestricted cores:
+
+| Variant | Depot CPU for 10 s of load | Delay, p99 |
+|---|---|---|
+| As shipped | 67, 69, 65 s | 5.7, 4.0, 6.1 s |
+| Each advance is encoded once | 25, 25, 26 s | 1.7, 1.6, 2.8 s |
+| The same, and small frames are joined before TLS | 25, 28, 28 s | 2.1, 1.7, 1.6 s |
+
+An earlier pair, beside another benchmark, was worse for both: 76 s and 24.2 s as shipped, and 33 s and 9.0 s with shared encoding.
+Joining frames gained nothing at this size. The prototype did not run with 1,000 watchers or on two cores, so that target is still missed.
+`LiveForwarder`'s period alone takes 1.5 of its 2 s.
+
+## Overload
+
+The aim is to serve 3,000 simultaneous rounds first come, first served, with half the median wait. **It is missed.** A depot serves 1,000 rounds, which share
+its readers equally, and refuses the others, which retry at random.
+
+A prototype, also not in the product, queues up to 2,000 further handshakes for up to 30 s. It gives each backlog read of a round to the part that was requested first, and
+leaves the share of gossip unchanged. Together, the two prototypes passed the sync module's 292 tests and 100 simulator seeds. No gain was shown for this one. In single runs of
+`bench connections --devices 3000 --scale 0.1` on a busy machine:
+
+| Depot | The benchmark's clients | Result |
+|---|---|---|
+| As shipped | As shipped | Failed: "the connection was closed" |
+| As shipped | Retry a lost handshake three times | Waits of 15 s at p50, 137 s at p99 and 187 s at most |
+| Prototype | The same | Failed: "no answer for 60 heartbeats" |
+
+Neither failure was isolated, so the second can be a defect of the prototype. The first is probably the limit of 2,048 TLS handshakes, above which the oldest is closed.
+A queue of rounds cannot order connections that have not authenticated, so the next attempt should begin there.
