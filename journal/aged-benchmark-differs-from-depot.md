@@ -4,5 +4,5 @@
 - **Symptom.** At a small scale, the timed `sync` reported differing rows and exited with 1.
 - **Cause.** Only the laptop had the aged row clocks, and `sync` compares them with the depot.
 - **Fix.** `Fixture` ages both sites.
-- **Cost.** The setup ages two files. The figure for `--aged-edits` in [performance](../docs/performance.md) was measured with a depot that was not aged.
+- **Cost.** The setup ages two files. The figure for `--aged-edits` in [the figures of 0.2.0](figures-0.3.0.md) was measured with a depot that was not aged.
 - **Tests.** `BenchCommandTest.benchmarkEndsWithTheExpectedContents`.
