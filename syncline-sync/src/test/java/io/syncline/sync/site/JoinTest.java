@@ -49,8 +49,12 @@ class JoinTest extends ControlFleetTestBase {
   }
 
   @Test
-  void joinsWithRowsWrittenAfterPreviousJoin() {
+  void joinsWithRowsWrittenAfterPreviousJoin() throws InterruptedException {
+    long startNanos = System.nanoTime();
     fleet.addDevice("first", headquarters);
+    // SnapshotCache reuses a build of a second or more for ten times its duration.
+    long joinMillis = (System.nanoTime() - startNanos) / 1_000_000;
+    Thread.sleep(joinMillis < 1_000 ? 0 : 10 * joinMillis);
     headquarters.executeSql("INSERT INTO job VALUES (3, NULL)");
     assertThat(fleet.addDevice("second", headquarters).queryLong("SELECT count(*) FROM job"))
         .isEqualTo(3);
