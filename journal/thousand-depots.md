@@ -10,7 +10,7 @@ default heap a process can grow to about 600 MB, which allows 50 on a host with 
 
 ## The run
 
-There was one run, of 45 core-hours, on 0.4.0 before its last fixes. Processes, TLS, sockets and disks were real; the hosts were virtual machines,
+There was one run of [the driver](../tests/system/generators/large_fleet/README.md), of 45 core-hours, on 0.4.0 before its last fixes. Processes, TLS, sockets and disks were real; the hosts were virtual machines,
 and a power loss dropped their unsynced writes. There were no devices, and the data was small.
 
 Each depot joined from headquarters, all within 240 s. Python's SQLite client then wrote to each about once a minute for 130 s, and once more at the end.
