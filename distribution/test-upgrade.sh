@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Upgrades a fleet that an earlier release wrote, one site at a time, and checks that it converges.
-# Release 0.3.0 must keep syncing meanwhile. Earlier ones must be refused, and keep their edits.
+# Releases 0.3.0 and 0.4.0 must keep syncing meanwhile. Earlier ones must be refused, and keep their edits.
 # Usage: test-upgrade.sh PREVIOUS_LAUNCHER CURRENT_LAUNCHER [FIRST_PORT]
 set -euo pipefail
 old=$(realpath "$1")
@@ -120,12 +120,12 @@ for site in hq early pinned; do "$old" sync $site; done
 for site in early pinned; do insert_row $site; done
 expect_failure 'while an earlier release uses it' "$new" status north
 
-if [ "$("$old" --version)" = 'syncline 0.3.0' ]; then upgrade_mixed_fleet; else upgrade_refused_fleet; fi
+if [[ $("$old" --version) == 'syncline 0.'[34].0 ]]; then upgrade_mixed_fleet; else upgrade_refused_fleet; fi
 
 insert_row pinned
 "$new" unpin pinned
 for site in south north late pinned early; do "$new" sync $site; done
-until "$new" fleet hq --json | grep -Eq '"feature_level" *: *4'; do ((SECONDS < 900)) || exit 1; done
+until "$new" fleet hq --json | grep -Eq '"feature_level" *: *5'; do ((SECONDS < 900)) || exit 1; done
 for site in late pinned early hq north south; do
   "$new" sync $site
   [ "$(query_site $site 'SELECT count(*), max(note) FROM job WHERE cents = 125')" = "$row_count|held" ]

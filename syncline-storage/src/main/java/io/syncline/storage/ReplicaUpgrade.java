@@ -1,6 +1,7 @@
 package io.syncline.storage;
 
 import io.syncline.core.time.Clock;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.ConvertedKeyRepair;
@@ -23,6 +24,7 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.RestampingUpgrade;
 import io.syncline.storage.report.StateViews;
 import io.syncline.storage.row.RowClockStore;
+import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import io.syncline.storage.sqlite.UpgradeStep;
@@ -44,6 +46,9 @@ final class ReplicaUpgrade {
           RekeyedRows::createTable,
           new DependencyUpgrade(),
           new EnforcingIndexUpgrade());
+
+  /** The steps from version 4 to version 5, in their order. */
+  private static final List<UpgradeStep> VERSION_5_STEPS = List.of();
 
   private ReplicaUpgrade() {}
 
@@ -73,12 +78,26 @@ final class ReplicaUpgrade {
     }
   }
 
-  /** Converts a snapshot of the current version to version 3, in the caller's transaction. */
+  /**
+   * Converts a snapshot of the current version to the version of the fleet's feature level, in the
+   * caller's transaction.
+   */
   static void downgradeSnapshot(Database snapshot) {
-    for (int index = VERSION_4_STEPS.size() - 1; index >= 0; index--) {
-      VERSION_4_STEPS.get(index).downgradeSnapshot(snapshot);
+    FeatureLevel level = FeatureLevelStore.readLevel(snapshot);
+    if (!level.isAtLeast(FeatureLevel.LEVEL_5)) {
+      revertSteps(VERSION_5_STEPS, snapshot);
+      ReplicaFormat.recordVersion4(snapshot);
     }
-    ReplicaFormat.recordVersion3(snapshot);
+    if (!level.isAtLeast(FeatureLevel.LEVEL_4)) {
+      revertSteps(VERSION_4_STEPS, snapshot);
+      ReplicaFormat.recordVersion3(snapshot);
+    }
+  }
+
+  private static void revertSteps(List<UpgradeStep> steps, Database snapshot) {
+    for (int index = steps.size() - 1; index >= 0; index--) {
+      steps.get(index).downgradeSnapshot(snapshot);
+    }
   }
 
   /** Tables come first, because the views and triggers refer to them. */
@@ -91,7 +110,10 @@ final class ReplicaUpgrade {
     if (version <= 2) {
       upgradeVersion2(database);
     }
-    VERSION_4_STEPS.forEach(step -> step.upgradeDatabase(database));
+    if (version <= 3) {
+      VERSION_4_STEPS.forEach(step -> step.upgradeDatabase(database));
+    }
+    VERSION_5_STEPS.forEach(step -> step.upgradeDatabase(database));
     StateViews.createViews(database);
     Differences.createView(database);
     Conflicts.createView(database);

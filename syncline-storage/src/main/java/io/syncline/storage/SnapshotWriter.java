@@ -4,7 +4,6 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.time.Clock;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
@@ -18,7 +17,6 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.report.SyncProblem;
 import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.storage.schema.SchemaObject;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.upgrade.RekeyedRows;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,9 +66,7 @@ final class SnapshotWriter {
             ReplicaSchema schema = new ReplicaSchema(copy, siteId, clock);
             removeSiteState(copy, schema, outbox);
             DroppedValueEraser.eraseValues(copy, schema, outbox, filter);
-            if (!FeatureLevelStore.readLevel(copy).isAtLeast(FeatureLevel.LEVEL_4)) {
-              ReplicaUpgrade.downgradeSnapshot(copy);
-            }
+            ReplicaUpgrade.downgradeSnapshot(copy);
           });
     }
     eraseUnusedBytes(target, clock);

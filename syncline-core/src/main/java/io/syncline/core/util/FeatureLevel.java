@@ -11,10 +11,12 @@ import java.lang.module.ModuleDescriptor.Version;
 public enum FeatureLevel {
   /** Only what release 0.3.0 reads and applies with the same result. */
   LEVEL_3(3, "0.3.0"),
-  LEVEL_4(4, "0.4.0");
+  /** Only what release 0.4.0 reads and applies with the same result. */
+  LEVEL_4(4, "0.4.0"),
+  LEVEL_5(5, "0.5.0");
 
   public static final FeatureLevel LOWEST = LEVEL_3;
-  public static final FeatureLevel HIGHEST = LEVEL_4;
+  public static final FeatureLevel HIGHEST = LEVEL_5;
 
   private final int number;
   private final String minRelease;
@@ -26,6 +28,9 @@ public enum FeatureLevel {
 
   /** Returns the highest level that {@code number} allows, and at least {@link #LOWEST}. */
   public static FeatureLevel fromNumber(long number) {
+    if (number >= LEVEL_5.number) {
+      return LEVEL_5;
+    }
     return number >= LEVEL_4.number ? LEVEL_4 : LEVEL_3;
   }
 

@@ -61,7 +61,7 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
       names = "--previous-release",
       paramLabel = "DIR",
       description =
-          "Start every site on the release 0.3.0 that is built in DIR, and upgrade them during each run.")
+          "Start every site on the release 0.3.0 or 0.4.0 that is built in DIR, and upgrade them during each run.")
   @Nullable Path previousHome;
 
   @Option(
@@ -95,7 +95,7 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
     }
     if (isPartitioned && previousHome != null) {
       throw new ParameterException(
-          spec.commandLine(), "release 0.3.0 has no partitions; omit --previous-release");
+          spec.commandLine(), "--partitioned cannot be combined with --previous-release");
     }
     Path directory = scratch.createDirectory();
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);

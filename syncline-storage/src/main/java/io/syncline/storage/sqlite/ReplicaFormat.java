@@ -6,7 +6,7 @@ import io.syncline.pages.sqlite.Database;
 
 /** The version of the {@code _syncline_*} objects in a replica or snapshot file. */
 public final class ReplicaFormat {
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   /** The revision of version 3 that release 0.3.0 writes. */
   private static final int VERSION_3_REVISION = 5;
@@ -15,6 +15,11 @@ public final class ReplicaFormat {
 
   public static void recordFormat(Database database) {
     new Metadata(database).setValue("format_version", VERSION);
+  }
+
+  /** Marks a snapshot as one of release 0.4.0. */
+  public static void recordVersion4(Database database) {
+    new Metadata(database).setValue("format_version", 4);
   }
 
   /** Marks a snapshot as one of release 0.3.0. */

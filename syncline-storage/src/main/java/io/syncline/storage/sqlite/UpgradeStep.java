@@ -2,18 +2,18 @@ package io.syncline.storage.sqlite;
 
 import io.syncline.pages.sqlite.Database;
 
-/** One difference between format versions 3 and 4 of a replica's internal objects. */
+/** One difference between two consecutive format versions of a replica's internal objects. */
 public interface UpgradeStep {
   /**
    * Converts a replica or snapshot in the caller's transaction, before its views and capture
-   * triggers are created again. Must be idempotent, because a snapshot of version 3 can already
-   * have the objects that {@link #downgradeSnapshot} keeps.
+   * triggers are created again. Must be idempotent, because a snapshot of the earlier version can
+   * already have the objects that {@link #downgradeSnapshot} keeps.
    */
   void upgradeDatabase(Database database);
 
   /**
-   * Removes from {@code snapshot} whatever release 0.3.0 cannot load or run on, such as a new
-   * column or index of an existing table. That release ignores a new table.
+   * Removes from {@code snapshot} whatever the release of the earlier version cannot load or run
+   * on, such as a new column or index of an existing table. That release ignores a new table.
    */
   default void downgradeSnapshot(Database snapshot) {}
 }

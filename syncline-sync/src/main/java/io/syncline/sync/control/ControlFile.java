@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * blocks, and version 4 the feature level.
  */
 final class ControlFile {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int MAX_EXCLUSIVE_ATTEMPT_COUNT = 50;
 
   /** Exceeds the rows that damage can hide, so that a rebuild never reuses a sequence. */

@@ -10,7 +10,10 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,21 +22,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The classes of an installed release 0.3.0, which run beside this release's in one simulation. The
- * two share the libraries and the types of the network, and nothing else. Thread-safe.
+ * The classes of an installed release 0.3.0 or 0.4.0, which run beside this release's in one
+ * simulation. The two share the libraries and the types of the network, and nothing else.
+ * Thread-safe.
  */
 public final class PreviousRelease extends URLClassLoader {
   private static final String PACKAGE_PREFIX = "io.syncline.";
-  private static final List<String> MODULE_NAMES = List.of("core", "storage", "sync", "sim");
   private static final Pattern SHARED_CLASS_NAME =
       Pattern.compile(
           "core\\.(SynclineException|time\\.Uptime)|sync\\.security\\..*|sync\\.runtime\\.(?!Environment$).*");
 
   /** Takes the directory that contains the release's {@code bin} and {@code lib}. */
   public PreviousRelease(Path homeDirectory) {
-    super(
-        MODULE_NAMES.stream().map(name -> locateJar(homeDirectory, name)).toArray(URL[]::new),
-        PreviousRelease.class.getClassLoader());
+    super(listJars(homeDirectory.resolve("lib")), PreviousRelease.class.getClassLoader());
+  }
+
+  /** Returns whether the release is 0.3.0, which has no partitions and no module {@code pages}. */
+  public boolean isRelease3() {
+    return readConstant("core.util.Release", "NUMBER").equals("0.3.0");
   }
 
   /** Creates a newly joined fleet in {@code directory}, with the release's own simulator. */
@@ -79,7 +85,7 @@ public final class PreviousRelease extends URLClassLoader {
     Class<?>[] interfaces = {
       loadType("sync.runtime.Environment"),
       loadType("core.time.Clock"),
-      loadType("storage.sqlite.CommitObserver")
+      loadType((isRelease3() ? "storage" : "pages") + ".sqlite.CommitObserver")
     };
     return Proxy.newProxyInstance(
         this,
@@ -87,7 +93,8 @@ public final class PreviousRelease extends URLClassLoader {
         (proxy, method, arguments) ->
             switch (method.getName()) {
               case "getClock" -> proxy;
-              case "configureReplica" -> InvocationHandler.invokeDefault(proxy, method, arguments);
+              case "configureReplica", "watchFiles" ->
+                  InvocationHandler.invokeDefault(proxy, method, arguments);
               case "createStorageExecutors" ->
                   callMethod(
                       readConstant("storage.merge.StorageExecutors", "DIRECT"),
@@ -143,7 +150,7 @@ public final class PreviousRelease extends URLClassLoader {
     } catch (ReflectiveOperationException e) {
       throw e.getCause() instanceof RuntimeException cause
           ? cause
-          : new IllegalStateException("cannot call release 0.3.0", e);
+          : new IllegalStateException("cannot call the previous release", e);
     }
   }
 
@@ -151,12 +158,16 @@ public final class PreviousRelease extends URLClassLoader {
     @Nullable Object runCall() throws ReflectiveOperationException;
   }
 
-  private static URL locateJar(Path homeDirectory, String moduleName) {
-    Path file = homeDirectory.resolve("lib/syncline-" + moduleName + "-0.3.0.jar");
-    try {
-      return file.toRealPath().toUri().toURL();
+  private static URL[] listJars(Path libraryDirectory) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(libraryDirectory, "syncline-*.jar")) {
+      List<URL> jars = new ArrayList<>();
+      for (Path file : files) {
+        jars.add(file.toRealPath().toUri().toURL());
+      }
+      return jars.toArray(URL[]::new);
     } catch (IOException e) {
-      throw FileFailures.describeFailure("read", file, e);
+      throw FileFailures.describeFailure("read", libraryDirectory, e);
     }
   }
 }
