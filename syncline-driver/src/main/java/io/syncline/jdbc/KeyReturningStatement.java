@@ -88,28 +88,13 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
 
   @Override
   public long[] executeLargeBatch() throws SQLException {
-    List<Long> counts = new ArrayList<>();
+    keyRows.clear();
     try {
-      ((SynclineConnection) conn).prepareBatch();
-      return callAndKeepKeys(
-          () -> {
-            for (Object[] parameters : batchParameters) {
-              counts.add((long) insertRows(parameters));
-            }
-            return toArray(counts);
-          });
+      return executeEntries(batchParameters, () -> (long) insertRows());
     } catch (SQLException e) {
-      if (!conn.isClosed() && conn.getAutoCommit() && e.getErrorCode() != SQLITE_CONSTRAINT) {
-        counts.clear(); // The driver has rolled its own transaction back.
-      }
-      throw SynclineStatement.createBatchFailure(e, toArray(counts));
-    } finally {
-      clearBatch();
+      keyRows.clear();
+      throw e;
     }
-  }
-
-  private static long[] toArray(List<Long> counts) {
-    return counts.stream().mapToLong(Long::longValue).toArray();
   }
 
   private <T> T callAndKeepKeys(SqlCall<T> call) throws SQLException {

@@ -219,13 +219,6 @@ final class SynclineConnection extends JDBC4Connection {
     }
   }
 
-  /** An auto-commit batch cannot be retried after a failure, so it must hold no snapshot. */
-  void prepareBatch() throws SQLException {
-    if (getAutoCommit()) {
-      openQueries.detachQueries();
-    }
-  }
-
   void cancelStatement() throws SQLException {
     isCancelled = true;
     getDatabase().interrupt();

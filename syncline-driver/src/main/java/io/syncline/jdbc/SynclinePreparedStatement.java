@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreResultSet;
 import org.sqlite.core.DB;
@@ -116,7 +118,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
 
   @Override
   public boolean execute() throws SQLException {
-    return executeOnce(() -> tryInsertReturningKeys(0).isEmpty() && super.execute());
+    return executeOnce(() -> tryInsertReturningKeys().isEmpty() && super.execute());
   }
 
   @Override
@@ -154,22 +156,53 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   public long executeLargeUpdate() throws SQLException {
     return executeOnce(
         () -> {
-          OptionalLong rowCount = tryInsertReturningKeys(0);
+          OptionalLong rowCount = tryInsertReturningKeys();
           return rowCount.isPresent() ? rowCount.getAsLong() : super.executeLargeUpdate();
         });
   }
 
   @Override
   public long[] executeLargeBatch() throws SQLException {
+    insertedKeys.clearKeys();
     try {
+      return executeEntries(
+          IntStream.range(0, batchQueryCount).mapToObj(this::copyBatchEntry).toList(),
+          () -> insertedKeys.callAndRecordKey(this::executeBatchEntry));
+    } catch (SQLException e) {
       insertedKeys.clearKeys();
-      connection.prepareBatch();
-      return callInTransaction(
-          keySource != KeySource.NONE && columnCount == 0
-              ? this::executeInsertBatch
-              : super::executeLargeBatch);
+      throw e;
+    }
+  }
+
+  /**
+   * Calls {@code execution} with each of {@code entries} as the parameters, and clears the batch.
+   * In auto-commit mode each entry commits before it is counted, as in SQLite, so a failure cannot
+   * undo an entry that it reports.
+   */
+  long[] executeEntries(List<@Nullable Object[]> entries, SqlCall<Long> execution)
+      throws SQLException {
+    LongStream.Builder counts = LongStream.builder();
+    try {
+      boolean isAutoCommit = connection.getAutoCommit();
+      SqlCall<Boolean> loop =
+          () -> {
+            for (@Nullable Object[] parameters : entries) {
+              SqlCall<Long> entry =
+                  () -> {
+                    batch = parameters.clone();
+                    batchPos = 0;
+                    return execution.call();
+                  };
+              counts.add(isAutoCommit ? callInTransaction(entry) : entry.call());
+            }
+            return true;
+          };
+      connection.callCancellable(isAutoCommit ? loop : () -> callInTransaction(loop));
+      return counts.build().toArray();
+    } catch (SQLException e) {
+      throw SynclineStatement.createBatchFailure(e, counts.build().toArray());
     } finally {
-      clearBatch(); // The superclass is not called if the transaction cannot begin.
+      clearBatch();
     }
   }
 
@@ -221,20 +254,10 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
         });
   }
 
-  private long[] executeInsertBatch() throws SQLException {
-    long[] counts = new long[batchQueryCount];
-    for (int index = 0; index < counts.length; index++) {
-      int entryIndex = index;
-      counts[index] = insertedKeys.callAndRecordKey(() -> executeBatchEntry(entryIndex));
-    }
-    return counts;
-  }
-
-  private long executeBatchEntry(int entryIndex) throws SQLException {
-    OptionalLong rowCount = tryInsertReturningKeys(entryIndex);
-    return rowCount.isPresent()
-        ? rowCount.getAsLong()
-        : getDatabase().executeUpdate(this, copyBatchEntry(entryIndex));
+  private long executeBatchEntry() throws SQLException {
+    OptionalLong rowCount = columnCount == 0 ? tryInsertReturningKeys() : OptionalLong.empty();
+    batchQueryCount = 1;
+    return rowCount.isPresent() ? rowCount.getAsLong() : super.executeLargeBatch()[0];
   }
 
   private @Nullable Object[] copyBatchEntry(int entryIndex) {
@@ -265,7 +288,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
    * Runs this insert with a RETURNING clause if its key is no longer the rowid, and returns the row
    * count.
    */
-  private OptionalLong tryInsertReturningKeys(int entryIndex) throws SQLException {
+  private OptionalLong tryInsertReturningKeys() throws SQLException {
     refreshKeySource();
     Optional<KeyReturningStatement> replacement =
         keySource == KeySource.RETURNING_CLAUSE && !pointer.isClosed()
@@ -275,7 +298,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
       return OptionalLong.empty();
     }
     try (KeyReturningStatement insert = replacement.get()) {
-      updateCount = insert.insertRows(copyBatchEntry(entryIndex));
+      updateCount = insert.insertRows(copyParameters());
       insert.copyKeys(insertedKeys);
     }
     insertedKeys.setSource(KeySource.NONE);

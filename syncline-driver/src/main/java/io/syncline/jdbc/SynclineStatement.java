@@ -188,6 +188,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
         counts[index] = executeUpdates(batchSql.get(index), /* isBatchEntry= */ true);
       } catch (SQLException e) {
         clearBatch();
+        insertedKeys.clearKeys();
         throw createBatchFailure(e, Arrays.copyOf(counts, index));
       }
     }

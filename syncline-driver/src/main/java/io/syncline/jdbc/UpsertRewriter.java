@@ -26,6 +26,10 @@ import java.util.stream.Collectors;
 /**
  * Makes {@code ON CONFLICT(columns)} work for a UNIQUE constraint. SQLite matches a partial index
  * only if the conflict target repeats its predicate, which changes with the exempt keys.
+ *
+ * <p>No upsert clause finds an exempt row, so the statement's OR IGNORE or OR REPLACE would handle
+ * that conflict instead. Where this can happen, the statement runs with OR ABORT: it has SQLite's
+ * result if it needs no OR clause, and otherwise fails without a change.
  */
 final class UpsertRewriter {
   private static final int MAX_CACHED_COUNT = 64;
@@ -39,7 +43,8 @@ final class UpsertRewriter {
   private long cachedSchemaGeneration;
 
   /** One ON CONFLICT clause. {@code columns} is empty if it has no target. */
-  private record Clause(List<Token> columns, List<Token> predicate, Token action) {}
+  private record Clause(
+      List<Token> columns, List<Token> predicate, Token action, boolean isUpdate) {}
 
   UpsertRewriter(SynclineConnection connection) {
     this.connection = connection;
@@ -77,15 +82,17 @@ final class UpsertRewriter {
     try {
       SqlStatement statement = SqlStatement.parse(sql);
       InsertTarget target = InsertTarget.findTarget(statement).orElse(null);
-      return target == null ? sql : rewriteClauses(sql, target, parseClauses(sql));
+      return target == null ? sql : rewriteClauses(statement, sql, target);
     } catch (SqlSyntaxException e) {
       return sql; // SQLite reports the syntax error.
     }
   }
 
-  private String rewriteClauses(String sql, InsertTarget target, List<Clause> clauses)
+  private String rewriteClauses(SqlStatement statement, String sql, InsertTarget target)
       throws SQLException {
-    if (clauses.isEmpty() || readConstraints(target).isEmpty()) {
+    List<Clause> clauses = parseClauses(sql);
+    List<UniqueConstraint> constraints = clauses.isEmpty() ? List.of() : readConstraints(target);
+    if (constraints.isEmpty()) {
       return sql;
     }
     List<String> definitions =
@@ -95,6 +102,7 @@ final class UpsertRewriter {
             target.tableName(),
             EnforcingIndexSql.NAME_PREFIX + "*");
     StringBuilder result = new StringBuilder(sql);
+    List<Clause> clausesWithExemptRows = new ArrayList<>();
     for (int index = clauses.size() - 1; index >= 0; index--) {
       Clause clause = clauses.get(index);
       Optional<String> indexSql =
@@ -105,8 +113,39 @@ final class UpsertRewriter {
       if (indexSql.isPresent()) {
         addPredicate(result, clause, EnforcingIndexSql.getGeneratedPredicate(indexSql.get()));
       }
+      if (clause.columns.isEmpty()
+          ? hasExemptRows(constraints, definitions)
+          : indexSql.filter(EnforcingIndexSql::hasExemptions).isPresent()) {
+        clausesWithExemptRows.add(clause);
+      }
     }
+    replaceOrClause(result, statement, clausesWithExemptRows);
     return result.toString();
+  }
+
+  /** A constraint without an enforcing index exempts every row. */
+  private static boolean hasExemptRows(
+      List<UniqueConstraint> constraints, List<String> definitions) {
+    return definitions.stream()
+            .skip(1)
+            .filter(sql -> !EnforcingIndexSql.hasExemptions(sql))
+            .map(sql -> SqlStatement.parse(sql).getObjectName())
+            .filter(name -> !name.startsWith(EnforcingIndexSql.KEY_NAME_PREFIX))
+            .count()
+        < constraints.size();
+  }
+
+  /** Writes OR ABORT for an OR clause that acts differently from one of {@code clauses}. */
+  private static void replaceOrClause(
+      StringBuilder sql, SqlStatement statement, List<Clause> clauses) {
+    List<Token> head = new TokenCursor(statement.getTokens()).readUntil("INTO");
+    Token action = head.get(head.size() - 1);
+    if (action.matches("REPLACE")
+        ? !clauses.isEmpty()
+        : action.matches("IGNORE") && clauses.stream().anyMatch(Clause::isUpdate)) {
+      boolean hasOrKeyword = head.size() > 1 && head.get(head.size() - 2).matches("OR");
+      sql.replace(action.start(), action.getEnd(), hasOrKeyword ? "ABORT" : "INSERT OR ABORT");
+    }
   }
 
   private List<UniqueConstraint> readConstraints(InsertTarget target) throws SQLException {
@@ -178,7 +217,7 @@ final class UpsertRewriter {
         cursor.skipPast("CONFLICT");
         List<Token> columns = cursor.isAt("(") ? cursor.readGroup() : List.of();
         List<Token> predicate = cursor.skipIfAt("WHERE") ? cursor.readUntil("DO") : List.of();
-        clauses.add(new Clause(columns, predicate, cursor.readToken()));
+        clauses.add(new Clause(columns, predicate, cursor.readToken(), cursor.isAt("UPDATE")));
       } else {
         cursor.skipTokenOrGroup();
       }

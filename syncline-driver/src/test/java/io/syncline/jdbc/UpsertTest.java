@@ -6,15 +6,20 @@ import static io.syncline.jdbc.TestFleet.readColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.util.Text;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ON CONFLICT} with the columns of a UNIQUE constraint as its target. */
 class UpsertTest {
@@ -95,5 +100,66 @@ class UpsertTest {
       upsert.executeUpdate();
       assertThat(queryColumn(connection, query)).containsExactly("9 1");
     }
+  }
+
+  /** Row 2 stays exempt after its duplicate is deleted, so plain SQLite can hold the same rows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT OR REPLACE", "INSERT OR IGNORE", "WITH c AS (SELECT 1) REPLACE"})
+  void upsertWithOrClauseMatchesPlainSqliteOrFailsOnExemptRow(String verb) throws Exception {
+    String schema = "CREATE TABLE meter(id INTEGER PRIMARY KEY, a UNIQUE, b UNIQUE, note)";
+    String insertRows = "INSERT INTO meter VALUES (2, 2, 2, 'old'), (3, 3, 3, 'old')";
+    try (TestFleet fleet = new TestFleet(directory, schema);
+        Syncline site = Syncline.open(fleet.joinDevice("a"));
+        Connection replica = site.openConnection();
+        Syncline otherSite = Syncline.open(fleet.joinDevice("b"));
+        Connection otherReplica = otherSite.openConnection();
+        Connection plain = DriverManager.getConnection("jdbc:sqlite::memory:");
+        Statement script = plain.createStatement()) {
+      script.executeUpdate(schema + ";" + insertRows);
+      executeSql(otherReplica, insertRows);
+      otherSite.syncOnce().get();
+      executeSql(replica, "INSERT INTO meter VALUES (1, 2, 1, 'old')");
+      site.syncOnce().get();
+      executeSql(replica, "DELETE FROM meter WHERE id = 1");
+      replica.setAutoCommit(false);
+      plain.setAutoCommit(false);
+      List<String> initialRows = runAndRollBack(plain, "SELECT 1");
+      for (String clause :
+          List.of(
+              "DO NOTHING",
+              "DO UPDATE SET note = 'updated'",
+              "DO UPDATE SET note = 'updated' WHERE id = 2",
+              "(a) DO UPDATE SET note = 'updated'",
+              "(b) DO UPDATE SET note = 'updated'",
+              "(id) DO UPDATE SET note = 'updated'")) {
+        for (int digits = 0; digits < 27; digits++) {
+          List<Integer> values = List.of(2 + digits / 9, 2 + digits / 3 % 3, 2 + digits % 3);
+          String sql =
+              Text.format(
+                  "%s INTO meter VALUES (%d, %d, %d, 'new') ON CONFLICT %s",
+                  verb, values.get(0), values.get(1), values.get(2), clause);
+          List<List<String>> allowedOutcomes = new ArrayList<>();
+          allowedOutcomes.add(runAndRollBack(plain, sql));
+          if (values.contains(2) || clause.startsWith("(a)")) {
+            allowedOutcomes.add(Stream.concat(Stream.of("error"), initialRows.stream()).toList());
+          }
+          assertThat(allowedOutcomes).as(sql).contains(runAndRollBack(replica, sql));
+        }
+      }
+    }
+  }
+
+  /** Returns "error" if {@code sql} fails, and then the rows of table meter. */
+  private static List<String> runAndRollBack(Connection connection, String sql)
+      throws SQLException {
+    List<String> outcome = new ArrayList<>();
+    try {
+      executeSql(connection, sql);
+    } catch (SQLException e) {
+      outcome.add("error");
+    }
+    outcome.addAll(queryColumn(connection, "SELECT id || a || b || note FROM meter ORDER BY id"));
+    connection.rollback();
+    return outcome;
   }
 }
