@@ -186,6 +186,8 @@ public final class MigrationPlanner implements AutoCloseable {
               : 0;
       compatibility.checkPragma(
           header.compatibleVersion(), oldestVersion, supportsCorrections, diagnostics);
+      CompatibilityRules.checkForeignKeyActions(
+          header.compatibleVersion(), nextSchema, migration.getCatalog(), diagnostics);
       return new MigrationPlan(
           migration,
           draft.dependsOnRows() ? dataScript : null,

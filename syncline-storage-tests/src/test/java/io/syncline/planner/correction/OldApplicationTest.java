@@ -134,6 +134,113 @@ class OldApplicationTest {
     }
   }
 
+  /**
+   * The oracle runs an UPDATE of the first matched row for each REPLACE. Row 1 has a large value,
+   * and each round ends with one seal.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void replaceByUniqueColumnAndKeyChangeKeepAddedColumns(int seed) {
+    fleet.publishMigration(PRAGMA + ADDITIONS);
+    fleet.syncAll();
+    laptop.getDatabase().executeScript("PRAGMA recursive_triggers = " + seed % 2);
+    SplittableRandom random = new SplittableRandom(seed);
+    String replace = "REPLACE INTO job(id, code, state) VALUES (%1$d, %2$d, %3$d)";
+    List<String> templates =
+        List.of(
+            replace,
+            replace,
+            replace,
+            "INSERT OR IGNORE INTO job(id, code, state) VALUES (%1$d, %2$d, %3$d)",
+            "INSERT INTO job(id, code) VALUES (%1$d, %2$d) ON CONFLICT DO UPDATE SET state = %3$d",
+            "UPDATE OR REPLACE job SET id = %1$d WHERE code = %2$d",
+            "UPDATE OR REPLACE job SET code = %2$d WHERE id = %1$d",
+            "DELETE FROM job WHERE id = %1$d");
+    String equivalent =
+        """
+        UPDATE OR REPLACE job SET id = %1$d, code = %2$d, state = %3$d
+        WHERE id = (SELECT id FROM job WHERE id = %1$d OR code = %2$d ORDER BY id <> %1$d);
+        INSERT OR IGNORE INTO job(id, code, state) VALUES (%1$d, %2$d, %3$d)""";
+    try (Database plain = Database.createInMemory()) {
+      plain.executeScript(
+          "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, code UNIQUE);" + ADDITIONS);
+      for (int round = 0; round < 15; round++) {
+        String newSql =
+            Text.format(
+                "DELETE FROM job; INSERT INTO job VALUES (0, '', 0, %1$d, 'k'), (1, '', 1, NULL, hex(zeroblob(600))), (2, '', 2, -%1$d, 'visit')",
+                round);
+        fleet.editRows(fleet.getHeadquarters(), newSql);
+        plain.executeScript(newSql);
+        fleet.exchangeBatches();
+        fleet.advanceTime(Duration.ofSeconds(1));
+        for (int index = 0; index < 6; index++) {
+          String template = templates.get(random.nextInt(templates.size()));
+          Object[] values = {random.nextInt(6), random.nextInt(4), index};
+          laptop.getDatabase().executeScript(Text.format(template, values));
+          plain.executeScript(
+              Text.format(template.equals(replace) ? equivalent : template, values));
+        }
+        laptop.sealEdits();
+        fleet.exchangeBatches();
+        fleet.assertRows(
+            "SELECT * FROM job",
+            CorrectionFleet.queryRows(plain, "SELECT * FROM job").toArray(String[]::new));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaceOfOlderVersionKeepsNewerColumn(boolean isRecursive) {
+    fleet.editRows(
+        fleet.getHeadquarters(), "INSERT INTO job(id, code) VALUES (1, 1), (2, 2), (3, 3)");
+    fleet.syncAll();
+    fleet.publishMigration(ADDITIONS);
+    fleet.editRows(fleet.getHeadquarters(), "UPDATE job SET priority = 9");
+    fleet.advanceTime(Duration.ofSeconds(1));
+
+    fleet.editRows(
+        laptop,
+        "PRAGMA recursive_triggers = "
+            + isRecursive
+            + """
+            ; REPLACE INTO job(id, state) VALUES (1, 'first'), (1, 'old'), (2, 'old');
+            INSERT OR IGNORE INTO job(id) VALUES (3); DELETE FROM job WHERE id = 3; INSERT INTO job(id) VALUES (3)""");
+    laptop.getSchema().clearPin();
+    fleet.syncAll();
+
+    fleet.assertRows(
+        "SELECT id, state, priority FROM job", "1|'old'|9", "2|'old'|9", "3|NULL|NULL");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE signature(id INTEGER PRIMARY KEY, job_id REFERENCES job ON DELETE CASCADE)",
+        "CREATE TABLE signature(id INTEGER PRIMARY KEY, job_id REFERENCES JOB ON DELETE SET NULL)",
+        "ALTER TABLE job ADD job_id REFERENCES job ON DELETE SET DEFAULT",
+        "ALTER TABLE job ADD job_id REFERENCES job ON UPDATE SET NULL"
+      })
+  void refusesPragmaForForeignKeyActionThatOldApplicationRuns(String sql) {
+    assertThatThrownBy(() -> fleet.publishMigration(PRAGMA + sql))
+        .hasMessageContaining("would destroy values");
+    fleet.publishMigration(sql);
+    assertThatThrownBy(() -> fleet.publishMigration(PRAGMA))
+        .hasMessageContaining("name version 2 or later");
+    fleet.publishMigration("PRAGMA syncline_compatible_from = 2");
+  }
+
+  @Test
+  void acceptsForeignKeysWhoseActionsOldApplicationCannotRun() {
+    fleet.publishMigration(
+        PRAGMA
+            + """
+            CREATE TABLE signature(id INTEGER PRIMARY KEY, job_id REFERENCES job ON UPDATE CASCADE);
+            CREATE TABLE stroke(id INTEGER PRIMARY KEY, signature_id REFERENCES signature ON DELETE CASCADE)""");
+    fleet.syncAll();
+    assertThat(laptop.getSchema().getVersion()).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void laterWriteOfAddedColumnWinsOverReplace(boolean isMergedBeforeSeal) {

@@ -57,6 +57,9 @@ final class CaptureInstaller {
     RowTriggers rowTriggers = new RowTriggers(table);
     List<String> beforeTriggers = createConstraintTriggers(table, unique);
     beforeTriggers.addAll(rowTriggers.createStartTriggers());
+    if (unique != null) {
+      beforeTriggers.addAll(unique.createDisplacedRowTriggers());
+    }
 
     addGeneratedTriggers(table, beforeTriggers);
     triggers.addAll(userTriggers);

@@ -84,6 +84,11 @@ final class UniqueConflictTriggers {
     return triggers;
   }
 
+  /** Returns the BEFORE triggers that must fire after those of {@link RowTriggers}. */
+  List<String> createDisplacedRowTriggers() {
+    return DisplacedRowRecord.createTriggers(table, conflicts);
+  }
+
   /** Returns the AFTER triggers that must fire before those of {@link RowTriggers}. */
   List<String> createCaptureTriggers() {
     return conflicts.createCaptureTriggers();

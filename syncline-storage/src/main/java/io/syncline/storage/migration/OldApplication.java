@@ -2,6 +2,7 @@ package io.syncline.storage.migration;
 
 import io.syncline.core.schema.Catalog;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.capture.DisplacedRowRecord;
 import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.localtrigger.TriggerFilter;
 import io.syncline.storage.localtrigger.TriggerRetry;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class OldApplication {
   private static final Logger LOGGER = LoggerFactory.getLogger(OldApplication.class);
-  private static final String VERSION_NAME = "application_schema_version";
+  private static final String VERSION_NAME = DisplacedRowRecord.APPLICATION_VERSION_NAME;
   private static final String SEQUENCE_NAME = "application_checked_sequence";
 
   private final Database database;

@@ -12,10 +12,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What one row holds if exactly the writes with an end record took place. */
 final class ExpectedRow {
   private static final int MAX_RETAINED_VALUE_BYTES = 64;
+
+  /** What follows the start of a REPLACE that fires DELETE triggers. */
+  private static final List<OutboxRecordKind> REPLACE_KINDS =
+      List.of(
+          OutboxRecordKind.DELETE_START, OutboxRecordKind.DELETE_END, OutboxRecordKind.INSERT_END);
 
   private final Map<Integer, Fingerprint> knownValues = new HashMap<>();
 
@@ -37,6 +43,11 @@ final class ExpectedRow {
   private final Map<Integer, Set<Fingerprint>> abbreviatedValues = new HashMap<>();
 
   private final WriteTimes times = new WriteTimes();
+
+  /** The records of the DELETE that the row's open INSERT has made, or null if none is open. */
+  private @Nullable List<Long> nestedDeleteSequences;
+
+  private final List<Long> replaceDeleteSequences = new ArrayList<>();
   private boolean isStarted;
   private boolean exists;
   private boolean hasMissedDelete;
@@ -65,6 +76,7 @@ final class ExpectedRow {
   void applyWrite(CapturedWrite write) {
     times.applyWrite(write);
     trackUnrecordedCells(write);
+    trackReplaceDeletes(write);
     boolean isKeyFree =
         write.kind() == OutboxRecordKind.INSERT_START && write.priorValues() == null;
     if (!isStarted) {
@@ -85,6 +97,26 @@ final class ExpectedRow {
       hasMissedDelete = true;
     }
     write.values().forEach(value -> knownValues.put(value.columnId(), Fingerprint.of(value)));
+  }
+
+  private void trackReplaceDeletes(CapturedWrite write) {
+    List<Long> sequences = nestedDeleteSequences;
+    nestedDeleteSequences = null;
+    if (write.kind() == OutboxRecordKind.INSERT_START && write.priorValues() != null) {
+      nestedDeleteSequences = new ArrayList<>();
+    } else if (sequences != null && write.kind() == REPLACE_KINDS.get(sequences.size())) {
+      if (write.kind() == OutboxRecordKind.INSERT_END) {
+        replaceDeleteSequences.addAll(sequences);
+      } else {
+        sequences.add(write.sequence());
+        nestedDeleteSequences = sequences;
+      }
+    }
+  }
+
+  /** Returns the starts and ends of the DELETEs with which an INSERT has replaced this row. */
+  List<Long> getReplaceDeleteSequences() {
+    return replaceDeleteSequences;
   }
 
   private void trackUnrecordedCells(CapturedWrite write) {

@@ -107,7 +107,7 @@ public final class OutboxEditor {
   }
 
   /** Such a start encloses the write that replaces its row, and has no end if the row stays. */
-  private boolean isConflictStart(CapturedWrite start) {
+  boolean isConflictStart(CapturedWrite start) {
     return database.queryLong(
             "SELECT "
                 + OutboxSql.IS_CONFLICT_START
@@ -116,6 +116,24 @@ public final class OutboxEditor {
                 + " WHERE sequence = ?",
             start.sequence())
         != 0;
+  }
+
+  /**
+   * Turns the record that ends at {@code sequence} into a placeholder. Call {@link #removeWrites}
+   * afterwards.
+   */
+  void removeRecord(long sequence) {
+    long firstSequence =
+        database.queryLong(
+            Text.format(
+                "SELECT sequence FROM %s WHERE sequence <= ? AND operation <> 0 ORDER BY sequence DESC LIMIT 1",
+                OutboxSql.TABLE),
+            sequence);
+    database.execute(
+        "UPDATE " + OutboxSql.TABLE + " SET operation = ? WHERE sequence = ?",
+        OutboxRecordKind.CONTINUATION.code,
+        firstSequence);
+    new OutboxBackup(database).refreshRecords(firstSequence - 1, firstSequence);
   }
 
   /**

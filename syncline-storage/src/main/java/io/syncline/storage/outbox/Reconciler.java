@@ -44,7 +44,7 @@ final class Reconciler {
   private final long afterSequence;
   private final @Nullable EditAppender appender;
   private final Map<Integer, Optional<String>> selectSqlByTableId = new HashMap<>();
-  private boolean hasReplacedCell;
+  private boolean hasChangedRecord;
 
   /** If not null, only the statements with these wall times get a repair. */
   private @Nullable Set<Long> inexactStatementMillis;
@@ -75,10 +75,11 @@ final class Reconciler {
       sequence = collectCandidateRows(sequence, candidateRows);
       replayWrites(candidateRows);
       for (Map.Entry<RowId, ExpectedRow> candidate : candidateRows.entrySet()) {
+        removeReplaceDeletes(candidate.getValue());
         appendedCount += repairRow(candidate.getKey(), candidate.getValue()) ? 1 : 0;
       }
     }
-    if (hasReplacedCell) {
+    if (hasChangedRecord) {
       new OutboxEditor(database, catalog).removeWrites(0, 0); // Invalidates every read position.
     }
     return appendedCount;
@@ -171,6 +172,19 @@ final class Reconciler {
     }
   }
 
+  /**
+   * With {@code recursive_triggers}, REPLACE also records a DELETE of its own key. That would erase
+   * the columns that a later schema version has, which the INSERT alone leaves unchanged.
+   */
+  private void removeReplaceDeletes(ExpectedRow row) {
+    if (appender != null) {
+      for (long sequence : row.getReplaceDeleteSequences()) {
+        new OutboxEditor(database, catalog).removeRecord(sequence);
+        hasChangedRecord = true;
+      }
+    }
+  }
+
   /** Returns whether an edit was appended or completed. */
   private boolean repairRow(RowId rowId, ExpectedRow expected) {
     Table table = catalog.getTable(rowId.tableId);
@@ -224,7 +238,7 @@ final class Reconciler {
       Optional<Long> startSequence = expected.findWritingUpdate(value);
       if (appender != null && startSequence.isPresent()) {
         appender.replacePriorCell(startSequence.get(), value);
-        hasReplacedCell = true;
+        hasChangedRecord = true;
       } else {
         remainingValues.add(value);
       }

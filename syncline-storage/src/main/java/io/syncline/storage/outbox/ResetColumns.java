@@ -10,6 +10,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.capture.DisplacedRowRecord;
 import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
 import io.syncline.storage.outbox.CapturedWrite.ColumnValue;
@@ -19,12 +20,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
  * The values that unsealed REPLACE statements have reset in columns which their application does
- * not know.
+ * not know. The new row takes them from the row with its key, or else from the first row that it
+ * displaced under a UNIQUE constraint, and keeps them through a change of its key.
  */
 public final class ResetColumns {
   private record RowId(Table table, RowKey key) {}
@@ -32,8 +36,18 @@ public final class ResetColumns {
   /** The previous values of a row by column id, and its last INSERT, which lacks them. */
   private record Reset(CapturedWrite insert, Map<Integer, Value> values) {}
 
+  /**
+   * An INSERT that has started.
+   *
+   * @param source the row whose reset values it takes over
+   * @param priorValues the stored values of {@code source} that the INSERT resets
+   */
+  private record OpenInsert(RowId source, List<ColumnValue> priorValues) {}
+
   private final Database database;
-  private final Map<RowId, Reset> resets;
+  private final int version;
+  private final Map<RowId, Reset> resets = new LinkedHashMap<>();
+  private final Map<RowId, OpenInsert> openInserts = new HashMap<>();
 
   /**
    * Examines the writes after {@code afterSequence} for the columns that were added after {@code
@@ -41,7 +55,35 @@ public final class ResetColumns {
    */
   public ResetColumns(Database database, Catalog catalog, int version, long afterSequence) {
     this.database = database;
-    resets = findResetValues(catalog, version, afterSequence);
+    this.version = version;
+    OutboxEditor editor = new OutboxEditor(database, catalog);
+    try (WriteReader reader = new WriteReader(database, catalog, afterSequence)) {
+      Map<RowId, CapturedWrite> deleteStartsByInsertedRow = new HashMap<>();
+      CapturedWrite previous = null;
+      for (CapturedWrite write = reader.readWrite(); write != null; write = reader.readWrite()) {
+        RowId row = new RowId(write.table(), write.key());
+        if (write.kind() == OutboxRecordKind.INSERT_START) {
+          startInsert(row, write);
+          deleteStartsByInsertedRow.remove(row);
+          if (previous != null
+              && previous.kind() == OutboxRecordKind.DELETE_START
+              && !editor.isConflictStart(previous)) {
+            deleteStartsByInsertedRow.put(row, previous);
+          }
+        } else if (write.kind() == OutboxRecordKind.INSERT_END) {
+          CapturedWrite deleteStart = deleteStartsByInsertedRow.remove(row);
+          if (deleteStart != null && previous != null && endsDelete(previous, deleteStart)) {
+            // A key change, whose INSERT has the row's other values.
+            openInserts.put(
+                row, new OpenInsert(new RowId(previous.table(), previous.key()), List.of()));
+          }
+          finishInsert(row, write);
+        } else if (write.kind() == OutboxRecordKind.UPDATE_END) {
+          finishUpdate(row, write);
+        }
+        previous = write;
+      }
+    }
   }
 
   /**
@@ -54,48 +96,88 @@ public final class ResetColumns {
         .toList();
   }
 
-  private Map<RowId, Reset> findResetValues(Catalog catalog, int version, long afterSequence) {
-    Map<RowId, Reset> resetValues = new LinkedHashMap<>();
+  private static boolean endsDelete(CapturedWrite write, CapturedWrite deleteStart) {
+    return write.kind() == OutboxRecordKind.DELETE_END && write.hasSameRow(deleteStart);
+  }
 
-    Map<RowId, List<ColumnValue>> replacedValues = new HashMap<>();
-    try (WriteReader reader = new WriteReader(database, catalog, afterSequence)) {
-      for (CapturedWrite write = reader.readWrite(); write != null; write = reader.readWrite()) {
-        RowId row = new RowId(write.table(), write.key());
-        List<ColumnValue> priorValues = write.priorValues();
-        if (write.kind() == OutboxRecordKind.INSERT_START && priorValues == null) {
-          resetValues.remove(row);
-          replacedValues.remove(row);
-        } else if (write.kind() == OutboxRecordKind.INSERT_START && priorValues != null) {
-          replacedValues.put(
-              row,
-              priorValues.stream()
-                  .filter(
-                      prior ->
-                          row.table.getColumn(prior.columnId()).addedVersion()
-                                  > Math.max(version, row.table.getCreatedVersion())
-                              && !isDefault(row, prior))
-                  .toList());
-        } else if (write.kind() == OutboxRecordKind.INSERT_END
-            || write.kind() == OutboxRecordKind.UPDATE_END) {
-          boolean isInsert = write.kind() == OutboxRecordKind.INSERT_END;
-          Reset previous = resetValues.remove(row);
-          Map<Integer, Value> values = previous == null ? new TreeMap<>() : previous.values;
-          if (isInsert && replacedValues.containsKey(row)) {
-            replacedValues
-                .remove(row)
-                .forEach(prior -> values.put(prior.columnId(), prior.value()));
+  private void startInsert(RowId row, CapturedWrite start) {
+    List<ColumnValue> priorValues = start.priorValues();
+    if (priorValues != null) {
+      openInserts.put(row, new OpenInsert(row, selectUnknownValues(row, priorValues)));
+      return;
+    }
+    resets.remove(row);
+    openInserts.remove(row);
+    if (row.table.getCellColumns().stream().anyMatch(column -> isUnknown(row.table, column))) {
+      readDisplacedRow(row.table, start.sequence())
+          .ifPresent(insert -> openInserts.put(row, insert));
+    }
+  }
+
+  /** Reads the {@link DisplacedRowRecord} of the start that ends at {@code startSequence}. */
+  private Optional<OpenInsert> readDisplacedRow(Table table, long startSequence) {
+    try (RecordCursor records = new RecordCursor(database, startSequence, Long.MAX_VALUE)) {
+      for (; records.getKind() == OutboxRecordKind.CONTINUATION; records.advanceRow()) {
+        if (records.getId() == DisplacedRowRecord.PLACEHOLDER_ID) {
+          List<ColumnValue> values = new ArrayList<>();
+          for (int count = readInteger(records); count > 0; count--) {
+            values.add(new ColumnValue(readInteger(records), records.readValue()));
           }
-          write.values().stream()
-              .filter(value -> !isInsert || !isDefault(row, value))
-              .forEach(value -> values.remove(value.columnId()));
-          if (!values.isEmpty()) {
-            resetValues.put(
-                row, isInsert || previous == null ? new Reset(write, values) : previous);
+          if (values.stream().noneMatch(value -> isUnknown(table, value))) {
+            break; // It precedes the application's version, and can have an earlier key.
           }
+          List<Value> key = new ArrayList<>();
+          table.getKeyColumns().forEach(column -> key.add(records.readValue()));
+          RowId source = new RowId(table, RowKey.of(table, key));
+          return Optional.of(new OpenInsert(source, selectUnknownValues(source, values)));
         }
       }
     }
-    return resetValues;
+    return Optional.empty();
+  }
+
+  private static int readInteger(RecordCursor records) {
+    return (int) ((Value.IntegerValue) records.readValue()).value();
+  }
+
+  private void finishInsert(RowId row, CapturedWrite end) {
+    OpenInsert insert =
+        Objects.requireNonNullElse(openInserts.remove(row), new OpenInsert(row, List.of()));
+    Reset previous = resets.remove(insert.source);
+    resets.remove(row);
+    Map<Integer, Value> values = previous == null ? new TreeMap<>() : previous.values;
+    insert.priorValues.forEach(prior -> values.put(prior.columnId(), prior.value()));
+    end.values().stream()
+        .filter(value -> !isDefault(row, value))
+        .forEach(value -> values.remove(value.columnId()));
+    if (!values.isEmpty()) {
+      resets.put(row, new Reset(end, values));
+    }
+  }
+
+  private void finishUpdate(RowId row, CapturedWrite end) {
+    Reset reset = resets.get(row);
+    if (reset != null) {
+      end.values().forEach(value -> reset.values.remove(value.columnId()));
+      if (reset.values.isEmpty()) {
+        resets.remove(row);
+      }
+    }
+  }
+
+  private List<ColumnValue> selectUnknownValues(RowId row, List<ColumnValue> values) {
+    return values.stream()
+        .filter(value -> isUnknown(row.table, value) && !isDefault(row, value))
+        .toList();
+  }
+
+  private boolean isUnknown(Table table, ColumnValue value) {
+    Column column = table.findColumn(value.columnId());
+    return column != null && isUnknown(table, column);
+  }
+
+  private boolean isUnknown(Table table, Column column) {
+    return column.addedVersion() > Math.max(version, table.getCreatedVersion());
   }
 
   /**
