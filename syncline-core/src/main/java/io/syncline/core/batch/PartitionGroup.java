@@ -31,6 +31,11 @@ public record PartitionGroup(
 
   static final int MAX_BYTE_COUNT = 14 + 2 * MAX_LINK_COUNT * 14;
 
+  public PartitionGroup {
+    heads = LinkList.copyOf(heads);
+    laterSiblings = LinkList.copyOf(laterSiblings);
+  }
+
   /** Identifies another batch of the same author. */
   public record Link(int partitionId, long maxClock) {}
 
@@ -77,6 +82,6 @@ public record PartitionGroup(
       }
       links.add(new Link(linkedPartitionId, clock));
     }
-    return List.copyOf(links);
+    return links;
   }
 }

@@ -57,8 +57,7 @@ public final class GroupLinker {
       }
     }
     PartitionGroup group =
-        new PartitionGroup(
-            partitionId, predecessorPartitionId, List.copyOf(links), List.copyOf(laterSiblings));
+        new PartitionGroup(partitionId, predecessorPartitionId, links, laterSiblings);
     heads.addBatch(group, next.maxClock());
     predecessorPartitionId = partitionId;
     return group;
