@@ -30,7 +30,8 @@ import org.apache.commons.csv.CSVRecord;
  * ignored.
  */
 public final class EnrollmentCsv {
-  private static final List<String> DELIMITERS = List.of(",", ";", "\t", "|");
+  private static final List<String> DELIMITERS =
+      List.of(",", ";", "\t", "|", "\uFF0C", "\uFF1B", "\uFF5C");
   private static final long MAX_FILE_BYTES = 16 << 20;
   private static final int MAX_REPORTED_ERROR_COUNT = 20;
 
@@ -84,9 +85,19 @@ public final class EnrollmentCsv {
       throw new SynclineException(
           Text.format("%s is larger than %d bytes; split it", file, MAX_FILE_BYTES));
     }
-    String text = TextInput.readText(Files.newInputStream(file), file.toString());
-    // NFKC also turns a spreadsheet's non-breaking spaces into spaces.
-    return Normalizer.normalize(text, Normalizer.Form.NFKC);
+    return TextInput.readText(Files.newInputStream(file), file.toString());
+  }
+
+  /**
+   * NFKC also turns a spreadsheet's non-breaking spaces into spaces. It must not change the name of
+   * a partition, which is compared by its bytes.
+   */
+  private static String normalizeCell(String cell) {
+    return Normalizer.normalize(cell, Normalizer.Form.NFKC).strip();
+  }
+
+  private static List<String> normalizeCells(List<String> cells) {
+    return cells.stream().map(EnrollmentCsv::normalizeCell).toList();
   }
 
   private static List<List<String>> splitRecords(String text, String delimiter) throws IOException {
@@ -109,7 +120,8 @@ public final class EnrollmentCsv {
     for (int index = headerIndex + 1; index < records.size(); index++) {
       List<String> cells = records.get(index);
       try {
-        if (!cells.equals(header) && !cells.stream().allMatch(String::isEmpty)) {
+        if (!normalizeCells(cells).equals(normalizeCells(header))
+            && !normalizeCells(cells).stream().allMatch(String::isEmpty)) {
           addRow(rowsByName, parseRow(header, cells));
         }
       } catch (SynclineException exception) {
@@ -137,7 +149,7 @@ public final class EnrollmentCsv {
   }
 
   private EnrollmentRow parseRow(List<String> header, List<String> cells) {
-    if (cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
+    if (cells.stream().skip(header.size()).anyMatch(cell -> !normalizeCell(cell).isEmpty())) {
       throw new SynclineException(
           Text.format(
               "%d cells under %d columns; quote a cell that contains the delimiter",
@@ -165,7 +177,7 @@ public final class EnrollmentCsv {
         indexes.stream()
             .filter(index -> index < cells.size())
             .map(cells::get)
-            .filter(text -> !text.isEmpty())
+            .filter(text -> !normalizeCell(text).isEmpty())
             .toList();
     if (!texts.isEmpty() || role.isDepot()) {
       return partitions.parseSubscription(texts);
@@ -182,14 +194,14 @@ public final class EnrollmentCsv {
   private static String readCells(List<String> header, List<String> cells, String columnName) {
     return findColumns(header, columnName).stream()
         .filter(index -> index < cells.size())
-        .map(cells::get)
+        .map(index -> normalizeCell(cells.get(index)))
         .collect(Collectors.joining(" "))
         .strip();
   }
 
   private static List<Integer> findColumns(List<String> header, String columnName) {
     return IntStream.range(0, header.size())
-        .filter(index -> header.get(index).matches("(?i)" + columnName + "s?"))
+        .filter(index -> normalizeCell(header.get(index)).matches("(?i)" + columnName + "s?"))
         .boxed()
         .toList();
   }

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 
 /** Reads lists of partitions. Text that is one of {@code knownNames} is never divided. */
 public record PartitionList(Set<String> knownNames) {
-  private static final Pattern SEPARATOR = Pattern.compile("\\s*[,;]\\s*");
-  private static final Pattern SPACES = Pattern.compile("\\s+");
+  private static final Pattern SEPARATOR = Pattern.compile("(?U)\\s*[,;\uFF0C\uFF1B]\\s*");
+  private static final Pattern SPACES = Pattern.compile("(?U)\\s+");
 
   /**
    * Each of {@code arguments} has names between commas, semicolons or spaces. No argument means all

@@ -4,7 +4,9 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.SchemaRefusedException;
+import io.syncline.core.schema.Table;
 import io.syncline.core.schema.ValidationError;
 import io.syncline.core.sql.SqlSyntaxException;
 import io.syncline.core.sql.SqlText;
@@ -15,8 +17,10 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.migration.step.StepRunner;
 import io.syncline.storage.schema.Diagnostics;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,7 @@ public final class MigrationPlanner implements AutoCloseable {
   private final Clock clock;
   private final List<String> unreplicatedTables;
   private final CompatibilityRules compatibility = new CompatibilityRules();
+  private final Set<String> partitionColumnNames = new HashSet<>();
   private Catalog catalog = Catalog.EMPTY;
   private Hash previousHash = Hash.ZERO;
   private boolean supportsCorrections = true;
@@ -135,6 +140,12 @@ public final class MigrationPlanner implements AutoCloseable {
     compatibility.addMigration(migration, oldestCompatibleVersion);
     catalog = migration.getCatalog();
     previousHash = migration.getHash();
+    for (Table table : catalog.getLiveTables()) {
+      Column column = table.getPartitionColumn();
+      if (column != null) {
+        partitionColumnNames.add(column.name());
+      }
+    }
   }
 
   /** Returns null if a statement cannot run. */
@@ -155,6 +166,7 @@ public final class MigrationPlanner implements AutoCloseable {
             ScriptOptions.parse(script));
     try (SchemaDraft draft = new SchemaDraft(siteSchema, catalog, settings, diagnostics);
         Database nextSchema = DeclaredSchema.copyIntoMemory(siteSchema)) {
+      draft.setPartitionColumnNames(partitionColumnNames);
       boolean hasRun =
           script
               .streamEntries()

@@ -14,6 +14,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.planner.plan.TargetSchema.TargetTable;
 import io.syncline.storage.schema.Diagnostics;
 import io.syncline.storage.schema.TableInfo.ColumnInfo;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +34,9 @@ final class PartitionRules {
   /** The fleet's column name and those that renames have given it, case-folded. */
   private final Set<String> columnNames = new HashSet<>();
 
-  PartitionRules(Database draft, Catalog previous, Diagnostics diagnostics) {
+  PartitionRules(
+      Database draft, Catalog previous, Collection<String> earlierNames, Diagnostics diagnostics) {
+    earlierNames.forEach(name -> columnNames.add(foldCase(name)));
     this.draft = draft;
     this.previous = previous;
     this.diagnostics = diagnostics;

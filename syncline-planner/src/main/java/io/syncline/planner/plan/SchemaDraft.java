@@ -50,6 +50,7 @@ public final class SchemaDraft implements AutoCloseable {
   private final Set<List<String>> residualTableNames = new HashSet<>();
 
   private boolean dependsOnRows;
+  private Collection<String> partitionColumnNames = List.of();
 
   /**
    * The inputs besides the statements.
@@ -155,7 +156,12 @@ public final class SchemaDraft implements AutoCloseable {
 
     describeCorrections();
     return new TargetSchemaBuilder(
-            objects, previous, evaluator, definitionTracer.getLocations(), diagnostics)
+            objects,
+            previous,
+            partitionColumnNames,
+            evaluator,
+            definitionTracer.getLocations(),
+            diagnostics)
         .buildSchema(
             tables,
             rebuiltTableObjects.listKeptNames(),
@@ -359,5 +365,10 @@ public final class SchemaDraft implements AutoCloseable {
       return "use SQLite's built-in functions and collations, which every client has";
     }
     return "correct the statement";
+  }
+
+  /** Takes each name that a partition column has had in an earlier version. */
+  void setPartitionColumnNames(Collection<String> names) {
+    partitionColumnNames = names;
   }
 }

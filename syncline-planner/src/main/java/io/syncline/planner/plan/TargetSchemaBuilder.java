@@ -7,6 +7,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.schema.Diagnostics;
 import io.syncline.storage.schema.SchemaObject;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class TargetSchemaBuilder {
   private final DraftObjects draft;
   private final Database database;
   private final Catalog previous;
+  private final Collection<String> partitionColumnNames;
   private final ExpressionEvaluator evaluator;
   private final Map<String, String> locations;
   private final Diagnostics diagnostics;
@@ -26,12 +28,14 @@ final class TargetSchemaBuilder {
   TargetSchemaBuilder(
       DraftObjects draft,
       Catalog previous,
+      Collection<String> partitionColumnNames,
       ExpressionEvaluator evaluator,
       Map<String, String> locations,
       Diagnostics diagnostics) {
     this.draft = draft;
     this.database = draft.getDatabase();
     this.previous = previous;
+    this.partitionColumnNames = partitionColumnNames;
     this.evaluator = evaluator;
     this.locations = locations;
     this.diagnostics = diagnostics;
@@ -88,7 +92,7 @@ final class TargetSchemaBuilder {
                 keptLocalNames.stream())
             .toList();
     Catalog catalog =
-        new PartitionRules(database, previous, diagnostics)
+        new PartitionRules(database, previous, partitionColumnNames, diagnostics)
             .assignPartitionColumns(
                 new Catalog(
                     version, tables, (int) database.queryLong("PRAGMA user_version"), localNames),

@@ -192,6 +192,18 @@ class PartitionSchemaTest extends PartitionTestBase {
   }
 
   @Test
+  void everyEarlierNameOfTheColumnKeepsItsRole() {
+    fleet.publishMigration("ALTER TABLE job RENAME region TO area");
+    fleet.publishMigration("ALTER TABLE job RENAME area TO zone");
+    fleet.publishMigration("DROP TABLE job");
+
+    assertThat(
+            fleet.publishMigration(
+                "CREATE TABLE visit(area TEXT NOT NULL PRIMARY KEY); CREATE TABLE route(zone TEXT NOT NULL PRIMARY KEY)"))
+        .contains("table visit is partitioned by area", "table route is partitioned by zone");
+  }
+
+  @Test
   void repairRefusesRowsAndReferencesOfOtherPartitions() {
     Database database = north.getDatabase();
     queryTexts(north, "SELECT name FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = 'job'")
