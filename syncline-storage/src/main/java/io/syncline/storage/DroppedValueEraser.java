@@ -4,6 +4,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.Envelope;
 import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.migration.SchemaHistory;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
@@ -11,6 +12,7 @@ import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.collection.Collector;
+import io.syncline.storage.merge.MergeStores;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.ClockEraser;
@@ -19,6 +21,7 @@ import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -62,11 +65,14 @@ public final class DroppedValueEraser {
             storeAppliedFilter(snapshot, SnapshotFilter.NONE);
           });
       new DroppedValues(snapshot).purgeValues(Long.MAX_VALUE); // Those that later versions missed.
+      long erasedClock = GarbageCollectionHorizon.readHorizon(snapshot).clock();
+      if (!new PartitionStore(snapshot).getSubscription().isAll()) {
+        // The horizon has not passed the inputs in the partitions that the site can gain later.
+        erasedClock =
+            Math.max(erasedClock, (MergeStores.readMaxClock(snapshot) | Timestamp.MAX_COUNTER) + 1);
+      }
       laterFilter =
-          new SnapshotFilter(
-              filter.erasedVersion(),
-              Math.min(
-                  filter.erasedClock(), GarbageCollectionHorizon.readHorizon(snapshot).clock()));
+          new SnapshotFilter(filter.erasedVersion(), Math.min(filter.erasedClock(), erasedClock));
     }
     if (!isErased) {
       SnapshotWriter.eraseUnusedBytes(file, clock);

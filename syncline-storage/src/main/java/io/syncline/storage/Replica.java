@@ -300,6 +300,14 @@ public final class Replica implements AutoCloseable {
     sealPreparer.startEncoding();
   }
 
+  /**
+   * Ends the segment of the sealed batches. Call it for each connection, so that two copies of a
+   * running virtual machine do not continue the same segment.
+   */
+  public void endSegment() {
+    sealPreparer.endSegment();
+  }
+
   /** Returns whether a seal would have to wait for the thread of {@link #prepareSeal}. */
   public boolean isPreparingSeal() {
     return sealPreparer.isEncoding();
@@ -492,8 +500,13 @@ public final class Replica implements AutoCloseable {
 
   /** Like {@link #writeSnapshot(Path)}, with a normalized filter. */
   public void writeSnapshot(Path target, SnapshotFilter filter) {
+    writeSnapshot(target, filter, () -> {});
+  }
+
+  /** Also takes the {@code clockCheck} of {@link #sealEdits(Runnable)}. */
+  public void writeSnapshot(Path target, SnapshotFilter filter, Runnable clockCheck) {
     for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPT_COUNT; attempt++) {
-      sealEdits();
+      sealEdits(clockCheck);
       if (tryWriteSnapshot(target, filter, DatabaseFiles::copyPages)) {
         return;
       }
@@ -576,10 +589,7 @@ public final class Replica implements AutoCloseable {
    */
   private void retainSnapshotPartitions(Path snapshotFile) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
-      Subscription next = new PartitionStore(snapshot).getSubscription();
-      if (!next.covers(getSubscription())) {
-        new PartitionStore(database).setSubscription(next.intersectWith(getSubscription()));
-      }
+      new PartitionStore(database).retainPartitions(new PartitionStore(snapshot).getSubscription());
     }
   }
 

@@ -1,5 +1,7 @@
 package io.syncline.storage;
 
+import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.schema.ValidationError;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
@@ -83,7 +85,7 @@ public final class ReplicaRepair {
     return runRepair(
         repair -> {
           if (referenceFile != null) {
-            Collector.checkComparable(database, referenceFile);
+            checkReference(referenceFile);
           }
           repair.repairSchema(referenceFile);
         });
@@ -93,10 +95,39 @@ public final class ReplicaRepair {
   public RepairReport repairAndCompare(Path referenceFile) {
     return runRepair(
         repair -> {
-          Collector.checkComparable(database, referenceFile);
+          checkReference(referenceFile);
           repair.repairSchema(referenceFile);
           repair.compareTables(referenceFile);
         });
+  }
+
+  /**
+   * Like {@link #repairReplica}, with a depot's snapshot. That has the signed subscription, so it
+   * is reduced in place to the partitions that the replica holds, and lacks those that it will
+   * leave.
+   */
+  public RepairReport repairFromSnapshot(Path snapshotFile) {
+    return runRepair(
+        repair -> {
+          SubscriptionCopier.restrictSnapshot(
+              snapshotFile,
+              SubscriptionCopier.readSubscription(snapshotFile)
+                  .intersectWith(replica.getSubscription()),
+              replica.getSchema().getClock());
+          Collector.checkComparable(database, snapshotFile);
+          repair.repairSchema(snapshotFile);
+        });
+  }
+
+  private void checkReference(Path referenceFile) {
+    Collector.checkComparable(database, referenceFile);
+    Subscription subscription = SubscriptionCopier.readSubscription(referenceFile);
+    if (!subscription.equals(replica.getSubscription())) {
+      throw new SynclineException(
+          Text.format(
+              "%s holds %s, and this site %s; use a reference with the same subscription",
+              referenceFile, subscription, replica.getSubscription()));
+    }
   }
 
   /** See {@link SchemaRepair#repairFromLocalRows}. */

@@ -6,6 +6,7 @@ import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.ExpressionRewrites;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.time.Clock;
@@ -124,6 +125,23 @@ public final class SubscriptionCopier {
     }
   }
 
+  /**
+   * Returns the file of {@code replica} if it has only partitions of {@code subscription}.
+   * Otherwise copies the common ones to {@code copyFile}, and returns that.
+   */
+  public static Path selectPartitions(
+      Database replica, Subscription subscription, Path copyFile, Clock clock) {
+    Subscription held = new PartitionStore(replica).getSubscription();
+    if (subscription.covers(held)) {
+      return replica.getFile();
+    }
+    DatabaseFiles.deleteDatabase(copyFile);
+    if (!tryCopyReplica(replica, copyFile, held.intersectWith(subscription), clock)) {
+      throw new SynclineException(replica.getFile() + " has unsealed edits");
+    }
+    return copyFile;
+  }
+
   public static Subscription readSubscription(Path snapshotFile) {
     try (Database snapshot = Database.openReadOnly(snapshotFile)) {
       return new PartitionStore(snapshot).getSubscription();
@@ -168,7 +186,7 @@ public final class SubscriptionCopier {
             .toList();
     objects.stream()
         .filter(SchemaObject::isTable)
-        .map(SchemaObject::sql)
+        .map(table -> ExpressionRewrites.removeFallibleStrictOption(table.sql()))
         .forEach(target::executeScript);
     WHOLE_TABLES.forEach(name -> copyRows(name, "1"));
     new PartitionStore(target).setSubscription(subscription);
@@ -192,6 +210,15 @@ public final class SubscriptionCopier {
         target,
         () -> {
           target.execute("DELETE FROM main.sqlite_schema WHERE rootpage = 0");
+          // A merged row can violate the STRICT type of a generated column.
+          objects.stream()
+              .filter(SchemaObject::isTable)
+              .forEach(
+                  table ->
+                      target.execute(
+                          "UPDATE main.sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+                          table.sql(),
+                          table.name()));
           objects.stream()
               .filter(object -> object.isView() || object.isTrigger())
               .forEach(

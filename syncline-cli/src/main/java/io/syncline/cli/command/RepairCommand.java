@@ -74,7 +74,7 @@ final class RepairCommand extends ReplicaCommand {
       Path snapshot = SnapshotCommand.downloadSnapshot(getContext(), site);
       try {
         site.installMigrations(replica); // The download has fetched the control records.
-        return repair.repairReplica(snapshot);
+        return repair.repairFromSnapshot(snapshot);
       } finally {
         DurableFiles.deleteRecursively(snapshot);
       }

@@ -55,18 +55,17 @@ final class SubscriptionTest extends PartitionedFleetTestBase {
   }
 
   @Test
-  void keepsSubscriptionWhilePinnedWithoutReceivingTheRemovedRegion() {
+  void leavesRegionWhilePinnedAndGainsNone() {
     SimulatedSite headquarters = createHeadquarters(ROWS_SQL);
     SimulatedSite laptop = addSubscribedDevice("laptop", NORTH, SOUTH);
     laptop.getReplica().getSchema().setPin(1);
     publishMigration("ALTER TABLE job ADD COLUMN c TEXT;");
-    subscribeDevice(laptop, NORTH);
+    subscribeDevice(laptop, NORTH, EAST);
     commitSql(headquarters, "UPDATE job SET a = 'new' WHERE region = 'northland'");
     commitSql(headquarters, "UPDATE job SET a = 'withheld' WHERE region = 'southland'");
 
-    assertThat(syncDevice(laptop).pullProblem()).contains("keeps its partitions");
-
-    assertThat(readValues(laptop)).containsExactly("new", "s");
+    assertThat(syncDevice(laptop).pullProblem()).contains("cannot gain partitions");
+    assertThat(readValues(laptop)).containsExactly("new");
     laptop.getReplica().getSchema().clearPin();
     settleFleet();
   }

@@ -12,6 +12,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.log.AppliedVectorStore;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.PartitionStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,8 +34,9 @@ import java.util.stream.Collectors;
  * Records which batches were applied, to skip duplicates and to apply each chain in order. Batches
  * are identified by hash because a restored site forks its chain.
  *
- * <p>Each site has one {@link AppliedChain} of bounded size. An older batch counts as applied only
- * as a predecessor: a false match must not discard a batch, and applying one again is harmless.
+ * <p>Each site has one {@link AppliedChain} of bounded size. A batch that it has forgotten is
+ * discarded only if its segment proves that it is a duplicate. Without that proof it applies again,
+ * which changes no row.
  */
 public final class AppliedBatches {
   /** A period of format version 1 is the clock without these low bits: about 70 minutes. */
@@ -42,6 +44,12 @@ public final class AppliedBatches {
 
   private static final long IDLE_MILLIS = Duration.ofDays(35).toMillis();
   private static final int CHAINS_PER_TRANSACTION = 100;
+
+  /**
+   * The greatest clock of a merged snapshot that lacked a partition of this replica. Up to it, a
+   * segment can have unapplied batches before applied ones.
+   */
+  private static final String PARTIAL_SNAPSHOT_CLOCK = "partial_snapshot_clock";
 
   private static final String CREATE_CHAIN_TABLE =
       "CREATE TABLE _syncline_chain(site_id INTEGER PRIMARY KEY, record BLOB NOT NULL)";
@@ -85,9 +93,27 @@ public final class AppliedBatches {
     database.executeScript("DROP TABLE _syncline_applied; DROP TABLE _syncline_pruned");
   }
 
-  /** Returns whether {@code batch} is among its site's latest applied batches. */
+  /** Returns whether {@code batch} is certainly applied. */
   public boolean isApplied(Batch batch) {
-    return readChain(batch.header().siteId()).containsHash(batch.hash());
+    return isApplied(batch, readChain(batch.header().siteId()));
+  }
+
+  private boolean isApplied(Batch batch, AppliedChain chain) {
+    return chain.containsHash(batch.hash())
+        || (chain.hasPassedInSegment(batch) && !mayBeInSegmentGap(batch));
+  }
+
+  /**
+   * A segment applies in order, except after a skip, after a snapshot of fewer partitions, and for
+   * the own batches that a restore carries over.
+   */
+  private boolean mayBeInSegmentGap(Batch batch) {
+    int authorId = batch.header().siteId();
+    Metadata metadata = new Metadata(database);
+    return new AwaitedWrites(database).hasSkippedBatch(authorId)
+        || batch.header().maxClock() <= metadata.getLong(PARTIAL_SNAPSHOT_CLOCK)
+        || (authorId == metadata.getLong("site_id")
+            && !new SealedBatches(database).containsBatch(batch));
   }
 
   /**
@@ -104,7 +130,7 @@ public final class AppliedBatches {
       BatchHeader header = batch.header();
       AppliedChain chain = chains.computeIfAbsent(header.siteId(), this::readChain);
       boolean isForgotten = appliedPredecessors.contains(batch.hash());
-      if (!isForgotten && !chain.containsHash(batch.hash())) {
+      if (!isForgotten && !isApplied(batch, chain)) {
         unapplied.addFirst(batch);
       } else if (index > 0
           // The floor can have let a fork's batch apply without its predecessor.
@@ -278,11 +304,15 @@ public final class AppliedBatches {
 
   /** Like {@link #encodeChain(int)}, for a replica with {@code subscription}. */
   public byte[] encodeChain(int siteId, Subscription subscription) {
+    return readChain(siteId, subscription).encode();
+  }
+
+  private AppliedChain readChain(int siteId, Subscription subscription) {
     AppliedChain chain = readChain(siteId);
     if (!subscription.isAll()) {
       chain.retainPartitions(subscription);
     }
-    return chain.encode();
+    return chain;
   }
 
   /** Returns whether every batch in another replica's {@code encodedChain} is applied here. */
@@ -355,6 +385,22 @@ public final class AppliedBatches {
     return clocks;
   }
 
+  /** Like {@link #getMaxClocks()}, for the batches within {@code subscription}. */
+  public Map<Integer, Long> getMaxClocks(Subscription subscription) {
+    if (subscription.isAll()) {
+      return getMaxClocks();
+    }
+    Map<Integer, Long> clocks = new TreeMap<>();
+    getMaxClocksByPartition()
+        .forEach(
+            (partitionId, partitionClocks) -> {
+              if (subscription.contains(partitionId)) {
+                partitionClocks.forEach((siteId, clock) -> clocks.merge(siteId, clock, Math::max));
+              }
+            });
+    return clocks;
+  }
+
   /** Returns, per site id, the greatest clock of its applied batches. */
   public Map<Integer, Long> getMaxClocks() {
     Map<Integer, Long> clocks = new TreeMap<>();
@@ -378,7 +424,11 @@ public final class AppliedBatches {
       return comparisons
           .computeIfAbsent(
               time.siteId(),
-              siteId -> readChain(siteId).compareWith(new AppliedBatches(source).readChain(siteId)))
+              siteId ->
+                  readChain(siteId)
+                      .compareWith(
+                          new AppliedBatches(source)
+                              .readChain(siteId, new PartitionStore(database).getSubscription())))
           .apply(time.clock());
     };
   }
@@ -393,11 +443,18 @@ public final class AppliedBatches {
     new AppliedVectorStore(database).advanceVector(new VersionVector(offsets).listHeads());
   }
 
-  /** Adds everything that another replica's file has recorded. */
+  /** Adds everything that another replica's file has recorded of the partitions that it holds. */
   public void copyFrom(Database source) {
+    Subscription subscription = new PartitionStore(source).getSubscription();
+    boolean isPartial = !subscription.covers(new PartitionStore(database).getSubscription());
+    raisePartialSnapshotClock(new Metadata(source).getLong(PARTIAL_SNAPSHOT_CLOCK));
     new AppliedBatches(source)
         .forEachChain(
             (siteId, chain) -> {
+              if (isPartial) {
+                raisePartialSnapshotClock(chain.getMaxClock());
+                chain.removeOtherPartitions(subscription);
+              }
               chain.addChain(readChain(siteId));
               writeChain(siteId, chain);
             });
@@ -407,6 +464,13 @@ public final class AppliedBatches {
     new AppliedVectorStore(database)
         .advanceVector(new AppliedBatches(source).getVector().listHeadsAhead(getVector()));
     new AnnouncedCuts(database).copyFrom(source);
+  }
+
+  private void raisePartialSnapshotClock(long clock) {
+    Metadata metadata = new Metadata(database);
+    if (clock > metadata.getLong(PARTIAL_SNAPSHOT_CLOCK)) {
+      metadata.setValue(PARTIAL_SNAPSHOT_CLOCK, clock);
+    }
   }
 
   /** Returns the sites of which this file has applied a batch that {@code other} may lack. */

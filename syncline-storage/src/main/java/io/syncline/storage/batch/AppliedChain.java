@@ -190,9 +190,36 @@ final class AppliedChain {
                         && getPartitionId(entry.hash()) == link.partitionId());
   }
 
+  /** Returns false if {@code link} is certainly not applied, even if a later branch is. */
+  boolean mayContainLink(Link link) {
+    return containsLink(link)
+        || link.maxClock()
+            <= Math.min(floorClock, getPartitionHeads().getMaxClock(link.partitionId()));
+  }
+
   boolean containsSegmentOf(Batch batch) {
     return hasSegments()
         && getSegments().containsBatch(batch.getSegmentId(), batch.header().sequence());
+  }
+
+  /**
+   * Returns whether {@code batch} is below the floor, and its segment and its partition are applied
+   * at least as far.
+   */
+  boolean hasPassedInSegment(Batch batch) {
+    BatchHeader header = batch.header();
+    return header.sequence() <= floorSequence
+        && header.maxClock() <= floorClock
+        && hasSegments()
+        && getSegments().containsHead(batch.getSegmentId(), batch.toChainHead())
+        && (header.group() == null
+            || getPartitionHeads().getMaxClock(header.getPartitionId()) >= header.maxClock());
+  }
+
+  /** Removes each record that would make a batch outside {@code subscription} count as applied. */
+  void removeOtherPartitions(Subscription subscription) {
+    retainPartitions(subscription);
+    entries.keySet().retainAll(scopes.keySet());
   }
 
   /** A snapshot keeps the entries of other partitions, which show how far the chain is applied. */
@@ -347,7 +374,11 @@ final class AppliedChain {
     }
     // The batches that source applied before a missing one may be missing too.
     boolean isFloorUnknown =
-        source.entries.values().stream().limit(1).anyMatch(missingEntries::contains);
+        source.entries.values().stream()
+                .filter(source::isSubscribed)
+                .limit(1)
+                .anyMatch(missingEntries::contains)
+            || lacksForgottenHead(source);
     missingEntries.removeIf(entry -> !source.isSubscribed(entry));
     return clock -> {
       boolean isUnknown = isFloorUnknown && clock <= source.floorClock;
@@ -364,6 +395,16 @@ final class AppliedChain {
       }
       return isUnknown ? Delivery.UNKNOWN : Delivery.COMMON;
     };
+  }
+
+  /** Returns whether a partition of {@code source} is ahead of this chain's, below its floor. */
+  private boolean lacksForgottenHead(AppliedChain source) {
+    return source.isPartitioned()
+        && source.getPartitionHeads().listHeads().stream()
+            .anyMatch(
+                head ->
+                    head.maxClock() <= source.floorClock
+                        && head.maxClock() > getPartitionHeads().getMaxClock(head.partitionId()));
   }
 
   /** Returns a range that contains the clocks of the batches that only {@code source} has. */

@@ -61,6 +61,13 @@ final class AppliedSegments {
     return end != null && sequence <= end.sequence;
   }
 
+  /** Also compares the time of {@code head}, because two segments can have the same id. */
+  boolean containsHead(int segmentId, ChainHead head) {
+    SegmentEnd end = endsById.get(segmentId);
+    return end != null
+        && end.join(SegmentEnd.ofClock(head.sequence(), head.maxClock())).equals(end);
+  }
+
   void addBatch(int segmentId, ChainHead head) {
     extendSegment(segmentId, SegmentEnd.ofClock(head.sequence(), head.maxClock()));
   }

@@ -125,6 +125,15 @@ public final class AwaitedWrites {
         schemaVersion);
   }
 
+  /** Returns a superset of the held batches that can have the write at {@code time}. */
+  public List<Batch> listBatchesSpanning(Timestamp time) {
+    return database.queryList(
+        "SELECT header, hash FROM _syncline_held WHERE site_id = ?1 AND max_clock >= ?2 AND min_clock <= ?2",
+        new BodyStore(database)::mapBatch,
+        time.siteId(),
+        time.clock());
+  }
+
   /** Returns the row that a held batch lacked when it was last examined. */
   public Optional<MissingRow> findAwaitedRow(Hash hash) {
     return database

@@ -49,6 +49,12 @@ final class PartitionHeads {
     return clocks != null && clocks.contains(head.maxClock());
   }
 
+  /** Returns 0 if {@code partitionId} has no head. */
+  long getMaxClock(int partitionId) {
+    NavigableSet<Long> clocks = clocksByPartitionId.get(partitionId);
+    return clocks == null || clocks.isEmpty() ? 0 : clocks.last();
+  }
+
   /** Replaces the heads of its own partition that the batch follows. */
   void addBatch(PartitionGroup group, long maxClock) {
     for (Link head : group.heads()) {

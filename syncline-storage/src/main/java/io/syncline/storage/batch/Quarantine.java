@@ -88,6 +88,7 @@ public final class Quarantine {
                 .map(Batch::header)
                 .filter(header -> header.siteId() == authorId && header.group() != null)
                 .toList();
+    AppliedChain chain = new AppliedBatches(database).readChain(authorId);
     for (BatchHeader successor : headers) {
       ChainHead lost = successor.getPredecessorHead();
       long lastClock = lost.getForkClock() == 0 ? lost.maxClock() : successor.maxClock() - 1;
@@ -95,13 +96,14 @@ public final class Quarantine {
           headers.stream()
               .mapToLong(BatchHeader::maxClock)
               .filter(clock -> clock <= lastClock)
-              .reduce(new AppliedBatches(database).getMaxClock(authorId), Math::max);
+              .reduce(0, Math::max);
       Set<Hash> gapHashes = new TreeSet<>(Set.of(lost.hash()));
       if (afterClock < lastClock) {
         headers.stream()
             .map(header -> Objects.requireNonNull(header.group()))
             .flatMap(group -> Stream.concat(group.heads().stream(), group.laterSiblings().stream()))
             .filter(link -> link.maxClock() > afterClock && link.maxClock() <= lastClock)
+            .filter(link -> !chain.mayContainLink(link))
             .forEach(link -> gapHashes.add(AppliedLinks.encodeLink(authorId, link)));
       }
       if (gapHashes.contains(hash)) {

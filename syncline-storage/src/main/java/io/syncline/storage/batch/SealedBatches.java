@@ -6,6 +6,7 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.batch.PartitionGroup;
 import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.schema.Catalog;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -100,11 +102,14 @@ public final class SealedBatches {
    */
   public GroupLinker createLinker(int ownSiteId) {
     PartitionHeads heads = readPartitionHeads();
-    new AppliedBatches(database)
-        .readChain(ownSiteId)
-        .getPartitionHeads()
-        .listHeads()
-        .forEach(heads::addHead);
+    AppliedChain chain = new AppliedBatches(database).readChain(ownSiteId);
+    for (PartitionGroup.Link head : chain.getPartitionHeads().listHeads()) {
+      // A forgotten batch that was applied again is a head too, but receivers have no record of it.
+      if (head.maxClock()
+          > Math.min(chain.getFloorClock(), heads.getMaxClock(head.partitionId()))) {
+        heads.addHead(head);
+      }
+    }
     return new GroupLinker(heads, (int) metadata.getLong(HEAD_PARTITION_ID));
   }
 
@@ -193,20 +198,30 @@ public final class SealedBatches {
 
   /** Returns, in sequence order, the batches whose receipt {@code depotVector} does not cover. */
   public List<Batch> listMissing(Map<Long, Long> depotVector, long afterSequence, int limit) {
+    return listMissing(depotVector, Subscription.ALL, afterSequence, limit);
+  }
+
+  /**
+   * Like {@link #listMissing(Map, long, int)}, within {@code subscription}. Of each stream of
+   * another partition it reads one batch.
+   */
+  public List<Batch> listMissing(
+      Map<Long, Long> depotVector, Subscription subscription, long afterSequence, int limit) {
+    Predicate<Batch> isSubscribed = batch -> subscription.contains(batch.header().getPartitionId());
     return database.callInSnapshot(
         () -> {
           List<Batch> batches =
               new ArrayList<>(listRange(0, NO_RECEIPT - 1, NO_RECEIPT, afterSequence, limit));
           for (long streamId : listReceiptStreams()) {
-            batches.addAll(
-                listRange(
-                    streamId,
-                    depotVector.getOrDefault(streamId, 0L),
-                    Long.MAX_VALUE,
-                    afterSequence,
-                    limit));
+            long offset = depotVector.getOrDefault(streamId, 0L);
+            if (subscription.isAll()
+                || listRange(streamId, offset, Long.MAX_VALUE, afterSequence, 1).stream()
+                    .anyMatch(isSubscribed)) {
+              batches.addAll(listRange(streamId, offset, Long.MAX_VALUE, afterSequence, limit));
+            }
           }
           return batches.stream()
+              .filter(isSubscribed)
               .sorted(Comparator.comparingLong(batch -> batch.header().sequence()))
               .limit(limit)
               .toList();

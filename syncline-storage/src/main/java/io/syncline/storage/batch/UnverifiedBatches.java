@@ -9,9 +9,11 @@ import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.SchemaHistory;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -113,11 +115,17 @@ public final class UnverifiedBatches {
 
   /**
    * Adds the batches that {@code snapshot} lists. Call it after its rows and applied batches are
-   * merged.
+   * merged. Stops listing those of other partitions, whose release this site would never receive.
    */
   public void copyFrom(Database snapshot, Catalog catalog) {
     new UnverifiedBatches(snapshot).listBatches().forEach(this::addBatch);
-    listBatches().stream().filter(batch -> isApplied(batch, catalog)).forEach(this::removeBatch);
+    Subscription subscription = new PartitionStore(database).getSubscription();
+    listBatches().stream()
+        .filter(
+            batch ->
+                !subscription.contains(batch.header().getPartitionId())
+                    || isApplied(batch, catalog))
+        .forEach(this::removeBatch);
   }
 
   /** Returns whether this file, which has {@code catalog}, has the writes of {@code batch}. */

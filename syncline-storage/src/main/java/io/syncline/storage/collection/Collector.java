@@ -174,7 +174,8 @@ public final class Collector {
   public static void checkComparable(Database site, Path file) {
     try (Database other = Database.openReadOnly(file)) {
       ReplicaFormat.checkFormat(other);
-      if (!HistorySource.readSource(other).coversCut(site)
+      if (!HistorySource.readSource(other)
+              .coversCut(site, new PartitionStore(other).getSubscription())
           || !HistorySource.readSource(site).coversCut(other)) {
         throw new SynclineException(
             other.getFile()
@@ -295,9 +296,8 @@ public final class Collector {
     GarbageCollectionHorizon limit =
         GarbageCollectionHorizon.ofBatches(
             new SealedBatches(database)
-                .listMissing(new AppliedBatches(source).getVector(), 0, Integer.MAX_VALUE).stream()
-                    .filter(batch -> subscription.contains(batch.header().getPartitionId()))
-                    .toList());
+                .listMissing(
+                    new AppliedBatches(source).getVector(), subscription, 0, Integer.MAX_VALUE));
     if (outbox.isEmpty()) {
       return limit;
     }

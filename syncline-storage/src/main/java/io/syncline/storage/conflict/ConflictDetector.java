@@ -163,6 +163,15 @@ public final class ConflictDetector {
     }
   }
 
+  /**
+   * Call it when no edit is unsealed. A restored edit outside the subscription has {@link SeenRows}
+   * but no shadowed row, so {@link #examineShadowedRow} never deletes them.
+   */
+  public static void deleteUnshadowedVersions(Database database) {
+    database.execute(
+        "DELETE FROM main._syncline_seen WHERE (table_id, row_key) NOT IN (SELECT table_id, row_key FROM main._syncline_shadowed)");
+  }
+
   /** Records what the table shows of {@code merged}, given the row's {@code unsealedEdits}. */
   public void examineShadowedRow(
       @Nullable RowState clock, RowState merged, @Nullable RowState unsealedEdits) {

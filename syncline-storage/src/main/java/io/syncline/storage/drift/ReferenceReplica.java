@@ -30,10 +30,19 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceReplica implements AutoCloseable {
   private final Database database;
   private final Catalog catalog;
+  private final Subscription subscription;
+  private final Subscription siteSubscription;
   private final @Nullable CommonHistory history;
   private final Map<Integer, TableRows> rowsByTable = new HashMap<>();
 
-  private ReferenceReplica(Database database, Catalog catalog, @Nullable CommonHistory history) {
+  private ReferenceReplica(
+      Database database,
+      Catalog catalog,
+      @Nullable CommonHistory history,
+      Subscription siteSubscription) {
+    this.siteSubscription = siteSubscription;
+    subscription =
+        history == null ? Subscription.ALL : new PartitionStore(database).getSubscription();
     this.history = history;
     this.database = database;
     this.catalog = catalog;
@@ -41,7 +50,7 @@ final class ReferenceReplica implements AutoCloseable {
 
   /** Returns a reference without tables, against which every local row is an edit. */
   static ReferenceReplica createEmpty() {
-    return new ReferenceReplica(Database.createInMemory(), Catalog.EMPTY, null);
+    return new ReferenceReplica(Database.createInMemory(), Catalog.EMPTY, null, Subscription.ALL);
   }
 
   /** Opens one read snapshot of {@code file}, after checking that it can serve {@code site}. */
@@ -56,11 +65,8 @@ final class ReferenceReplica implements AutoCloseable {
         throw new SynclineException(file + " belongs to another fleet; use a replica of this one");
       }
       Subscription subscription = new PartitionStore(site.getDatabase()).getSubscription();
-      if (!new PartitionStore(database).getSubscription().equals(subscription)) {
-        throw new SynclineException(
-            Text.format(
-                "%s holds %s, and this site %s; use a reference with the same subscription",
-                file, new PartitionStore(database).getSubscription(), subscription));
+      if (!subscription.covers(new PartitionStore(database).getSubscription())) {
+        throw new IllegalArgumentException(file + " has a partition outside " + subscription);
       }
       if (new Outbox(database, site.getSiteId(), site.getClock()).getEditCount() > 0
           || !new SchemaInspection(database, schema.getCatalog()).getDrift().isEmpty()) {
@@ -76,7 +82,8 @@ final class ReferenceReplica implements AutoCloseable {
       return new ReferenceReplica(
           database,
           schema.getCatalog(),
-          new CommonHistory(site.getDatabase(), database, hasOldEditsOf.test(database)));
+          new CommonHistory(site.getDatabase(), database, hasOldEditsOf.test(database)),
+          subscription);
     } catch (RuntimeException e) {
       database.close();
       throw e;
@@ -94,6 +101,11 @@ final class ReferenceReplica implements AutoCloseable {
 
   boolean isEmpty() {
     return catalog.getVersion() == 0;
+  }
+
+  /** Returns whether {@code key} is in a partition that the site holds and the reference lacks. */
+  boolean lacksPartitionOf(Table table, RowKey key) {
+    return !subscription.containsRow(table, key) && siteSubscription.containsRow(table, key);
   }
 
   /** Returns the row's timestamps and values, unless the reference has no such live table. */

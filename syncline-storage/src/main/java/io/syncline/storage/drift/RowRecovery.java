@@ -148,7 +148,9 @@ final class RowRecovery {
     forEachKnownKey(
         key -> {
           ExpectedRows.Row row = expectedRows.readRow(key);
-          if (row.isVisible() && context.removedWrites.findColumnIds(table, key).isEmpty()) {
+          if (row.isVisible()
+              && !context.reference.lacksPartitionOf(table, key)
+              && context.removedWrites.findColumnIds(table, key).isEmpty()) {
             suspectedLoss.countRow(
                 row,
                 rows.findValues(key),
@@ -282,6 +284,15 @@ final class RowRecovery {
   }
 
   private void recoverRow(RowKey key) {
+    if (context.reference.lacksPartitionOf(table, key)) {
+      if (rows.containsRow(key)) {
+        keepUnverifiedRow(
+            key,
+            "headquarters has removed their partition from this site, so only a site that holds it can repeat a write");
+        needsDecision = true;
+      }
+      return;
+    }
     ExpectedRows.Row expected = expectedRows.readRow(key);
     List<Value> values = rows.findValues(key);
     Set<Integer> revertedIds = context.removedWrites.findColumnIds(table, key);

@@ -1,5 +1,6 @@
 package io.syncline.storage.integrity;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
@@ -7,11 +8,11 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -174,9 +175,12 @@ public final class Differences {
     return times;
   }
 
+  /** Omits the partitions that the site has left, whose rows no comparison can resolve. */
   private List<RowReference> listRows(
       List<Table> tables, long minRepairedMillis, long maxRepairedMillis) {
-    Set<Integer> tableIds = tables.stream().map(Table::getId).collect(Collectors.toSet());
+    Map<Integer, Table> tablesById =
+        tables.stream().collect(Collectors.toMap(Table::getId, table -> table));
+    Subscription subscription = new PartitionStore(database).getSubscription();
     return database
         .queryList(
             "SELECT table_id, row_key FROM _syncline_difference WHERE repaired_millis BETWEEN ? AND ?",
@@ -184,7 +188,10 @@ public final class Differences {
             minRepairedMillis,
             maxRepairedMillis)
         .stream()
-        .filter(row -> tableIds.contains(row.tableId()))
+        .filter(
+            row ->
+                tablesById.containsKey(row.tableId())
+                    && subscription.containsRow(tablesById.get(row.tableId()), row.key()))
         .toList();
   }
 

@@ -52,7 +52,7 @@ public final class ExcludedRowHashes {
   public void addUnsentEdits(
       Database database, Outbox outbox, Catalog catalog, Map<Long, Long> appliedVector) {
     new SealedBatches(database)
-        .listMissing(appliedVector, 0, MAX_EDIT_COUNT + 1)
+        .listMissing(appliedVector, subscription, 0, MAX_EDIT_COUNT + 1)
         .forEach(this::addBatch);
     if (!outbox.isEmpty()) {
       try (EditCursor edits = outbox.readEdits(catalog)) {

@@ -2,11 +2,13 @@ package io.syncline.storage.localtrigger;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
@@ -43,13 +45,26 @@ public final class LocalTriggerListener implements CommitListener {
   }
 
   private final Database database;
+  private final LocalTriggerSchema schema;
+  private final TriggerMonitor monitor;
   private final RowChangeQueue queue;
   private final Map<Integer, QueuedTable> tablesById = new HashMap<>();
 
   public LocalTriggerListener(
       Database database, LocalTriggerSchema schema, TriggerMonitor monitor) {
     this.database = database;
+    this.schema = schema;
+    this.monitor = monitor;
     queue = new RowChangeQueue(database, schema, monitor);
+  }
+
+  /**
+   * Runs a {@link PartitionRemoval} of the rows outside {@code subscription}, and returns the
+   * tables that it has changed. Call it before any change is queued.
+   */
+  public List<Table> removeOtherPartitions(Catalog catalog, Subscription subscription) {
+    return new PartitionRemoval(database, schema, monitor, subscription, this::createTarget)
+        .removeRows(catalog.getLiveTables());
   }
 
   @Override
@@ -158,23 +173,28 @@ public final class LocalTriggerListener implements CommitListener {
   }
 
   private QueuedTable createQueuedTable(Table table) {
-    List<Column> columns =
-        Stream.concat(table.getKeyColumns().stream(), table.getCellColumns().stream())
-            .distinct()
-            .toList();
+    List<Column> columns = listColumns(table);
     Map<Integer, Integer> indexesByColumnId = new HashMap<>();
     columns.forEach(column -> indexesByColumnId.put(column.id(), indexesByColumnId.size()));
-    StagedChanges.Target target =
-        new StagedChanges.Target(
-            "main",
-            table.getName(),
-            columns.stream().map(Column::name).toList(),
-            table.getKeyColumns().stream()
-                .map(column -> new IndexColumn(column.name(), column.keyCollation().name(), false))
-                .toList(),
-            table.getUniqueConstraints().stream()
-                .map(constraint -> TableInfo.readIndexColumns(database, constraint.indexName()))
-                .toList());
-    return new QueuedTable(queue.addTable(target), columns, indexesByColumnId);
+    return new QueuedTable(queue.addTable(createTarget(table)), columns, indexesByColumnId);
+  }
+
+  private static List<Column> listColumns(Table table) {
+    return Stream.concat(table.getKeyColumns().stream(), table.getCellColumns().stream())
+        .distinct()
+        .toList();
+  }
+
+  private StagedChanges.Target createTarget(Table table) {
+    return new StagedChanges.Target(
+        "main",
+        table.getName(),
+        listColumns(table).stream().map(Column::name).toList(),
+        table.getKeyColumns().stream()
+            .map(column -> new IndexColumn(column.name(), column.keyCollation().name(), false))
+            .toList(),
+        table.getUniqueConstraints().stream()
+            .map(constraint -> TableInfo.readIndexColumns(database, constraint.indexName()))
+            .toList());
   }
 }

@@ -152,7 +152,7 @@ public final class LocalTriggerSchema {
     return triggers.stream().filter(trigger -> trigger.belongsTo(tableName));
   }
 
-  private Stream<SchemaObject> streamDeleteTriggers(String tableName) {
+  Stream<SchemaObject> streamDeleteTriggers(String tableName) {
     return streamTriggers(tableName).filter(trigger -> trigger.hasTriggerEvent("DELETE"));
   }
 

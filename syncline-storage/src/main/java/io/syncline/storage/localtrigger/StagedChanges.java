@@ -79,10 +79,19 @@ public final class StagedChanges {
 
   /** Adds an INSERT of each row of {@code sourceSql}, a FROM clause with the target's columns. */
   public void addInserts(String sourceSql) {
+    addRows("I", sourceSql);
+  }
+
+  /** Like {@link #addInserts}, but adds a DELETE of each row. */
+  void addDeletes(String sourceSql) {
+    addRows("D", sourceSql);
+  }
+
+  private void addRows(String shape, String sourceSql) {
     database.executeScript(
         Text.format(
-            "INSERT INTO %s SELECT 0, 0, 'I', %s FROM %s",
-            stagingName, joinColumns(this::quoteName), sourceSql));
+            "INSERT INTO %s SELECT 0, 0, '%s', %s FROM %s",
+            stagingName, shape, joinColumns(this::quoteName), sourceSql));
   }
 
   /** Adds the changes that make the target equal to {@code sourceSql}, a table or a subquery. */

@@ -19,6 +19,7 @@ import io.syncline.storage.batch.Dependency;
 import io.syncline.storage.batch.MissingRow;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.merge.RowEventIndex.Event;
+import io.syncline.storage.merge.RowEventIndex.IndexedBatch;
 import io.syncline.storage.migration.ResidualBlocks;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,7 @@ final class RowDependencies {
       RowEventIndex receivedEvents,
       RowEventIndex heldEvents,
       Set<Hash> pendingResidualHashes,
+      Map<Integer, List<Batch>> unheldBatchesBySiteId,
       boolean areCutsCovered,
       long minUnindexedClock) {}
 
@@ -260,6 +263,7 @@ final class RowDependencies {
     if (isAwaited
         ? supplierHashes.stream().anyMatch(getReportedHashes(header.siteId(), state)::contains)
             || (supplierHashes.isEmpty()
+                && !mayBeUnindexed(seen, state)
                 && (stores.awaited.isWriteSkipped(awaitedTime)
                     || stores.awaited.isWriteSkipped(stores.awaited.findAcceptanceBound(batch))))
         : !hasDelete && state.horizon.clock() == 0) {
@@ -294,6 +298,13 @@ final class RowDependencies {
     return new Dependency(Dependency.Kind.ROW, awaitedHash, supplierHashes, row);
   }
 
+  /**
+   * Returns whether a full index can have omitted an INSERT whose batch {@code seen} does not name.
+   */
+  private static boolean mayBeUnindexed(SeenInsert seen, Snapshot state) {
+    return seen.kind() != SeenInsert.Kind.NAMED && state.minUnindexedClock < seen.time().clock();
+  }
+
   /** Returns whether the INSERT of an absent row can be in an unapplied batch that no index has. */
   private boolean mayBeInTransit(
       BatchHeader header, SeenInsert seen, boolean hasDelete, long maxRowClock) {
@@ -311,7 +322,7 @@ final class RowDependencies {
       case COLLECTED ->
           lacksEvidence
               || !state.areCutsCovered
-              || state.minUnindexedClock < time.clock()
+              || mayBeUnindexed(seen, state)
               // Unless a full index has omitted the INSERT, only a DELETE explains the absence.
               || (!hasDelete && state.minUnindexedClock == Long.MAX_VALUE);
       case REPLACED_WRITE ->
@@ -336,8 +347,33 @@ final class RowDependencies {
               : !reportedHashes.contains(hash) && !stores.held.contains(hash);
         });
     events.addAll(state.receivedEvents.listEvents(row.tableId(), row.key()));
+    if (state.minUnindexedClock != Long.MAX_VALUE
+        && row.seenInsert().kind() == SeenInsert.Kind.NAMED) {
+      addUnindexedInsert(header, row.seenInsert().time(), state, events);
+    }
     events.sort(Comparator.comparingLong(Event::clock));
     return events;
+  }
+
+  /**
+   * Finds the batch of the INSERT at {@code time} by its header, if a full index has omitted it.
+   */
+  private void addUnindexedInsert(
+      BatchHeader header, Timestamp time, Snapshot state, List<Event> events) {
+    if (events.stream().anyMatch(event -> event.clock() == time.clock())) {
+      return;
+    }
+    Stream.concat(
+            state.unheldBatchesBySiteId.getOrDefault(time.siteId(), List.of()).stream(),
+            stores.awaited.listBatchesSpanning(time).stream())
+        .filter(
+            batch ->
+                batch.header().getPartitionId() == header.getPartitionId()
+                    && batch.header().minClock() <= time.clock()
+                    && batch.header().maxClock() >= time.clock()
+                    && !batch.isEnvelope()
+                    && !batch.header().equals(header))
+        .forEach(batch -> events.add(new Event(IndexedBatch.ofBatch(batch), time.clock(), false)));
   }
 
   private Set<Hash> getReportedHashes(int authorId, Snapshot state) {
@@ -362,15 +398,18 @@ final class RowDependencies {
 
   private Snapshot readSnapshot() {
     RowEventIndex receivedEvents = new RowEventIndex();
+    List<Batch> unheldBatches = new ArrayList<>();
     if (!isOptimistic) {
       receivedBatches.stream()
           .filter(batch -> !isCommitted(batch.hash()))
-          .forEach(receivedEvents::addBatch);
+          .forEach(unheldBatches::add);
+      unheldBatches.forEach(receivedEvents::addBatch);
     }
     RowEventIndex heldEvents = heldIndex.refreshIndex(stores.held);
     Set<Hash> pendingResidualHashes = new HashSet<>();
     for (Batch batch : new ResidualBlocks(stores.database).openPendingBatches(stores.schema)) {
       pendingResidualHashes.add(batch.hash());
+      unheldBatches.add(batch);
       try {
         heldEvents.addBatch(batch);
       } catch (StorageException e) {
@@ -392,9 +431,13 @@ final class RowDependencies {
         receivedEvents,
         heldEvents,
         pendingResidualHashes,
+        unheldBatches.stream().collect(Collectors.groupingBy(batch -> batch.header().siteId())),
         new AnnouncedCuts(stores.database).areCutsCovered(receivedBatches, streamOffsets),
-        receivedBatches.stream()
-            .filter(batch -> receivedEvents.isFull())
+        unheldBatches.stream()
+            .filter(
+                batch ->
+                    (pendingResidualHashes.contains(batch.hash()) ? heldEvents : receivedEvents)
+                        .isFull())
             .mapToLong(batch -> batch.header().minClock())
             .reduce(heldEvents.isFull() ? stores.held.findMinClock() : Long.MAX_VALUE, Math::min));
   }

@@ -43,7 +43,12 @@ final class RowEventIndex {
   private IndexedBatch[] batches = new IndexedBatch[16];
   private int eventCount;
 
-  record IndexedBatch(Hash hash, int siteId, int schemaVersion) {}
+  record IndexedBatch(Hash hash, int siteId, int schemaVersion) {
+    static IndexedBatch ofBatch(Batch batch) {
+      return new IndexedBatch(
+          batch.hash(), batch.header().siteId(), batch.header().schemaVersion());
+    }
+  }
 
   record Event(IndexedBatch batch, long clock, boolean isDelete) {}
 
@@ -64,8 +69,7 @@ final class RowEventIndex {
     if (isFull() || containsBatch(batch.hash())) {
       return;
     }
-    IndexedBatch indexed =
-        new IndexedBatch(batch.hash(), batch.header().siteId(), batch.header().schemaVersion());
+    IndexedBatch indexed = IndexedBatch.ofBatch(batch);
     forEachReadableRow(
         batch,
         (tableId, row) -> {

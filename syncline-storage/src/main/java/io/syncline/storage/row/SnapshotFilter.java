@@ -60,6 +60,21 @@ public record SnapshotFilter(int erasedVersion, long erasedClock, Subscription s
         .normalizeFilter(history);
   }
 
+  /**
+   * Also omits each hidden input from before the migration {@link #erasedVersion}. Release 0.4.0
+   * has stored an {@link #erasedClock} that covers only the partitions with which its site joined.
+   */
+  public SnapshotFilter extendToMigration(SchemaHistory history) {
+    return history
+        .findMigration(erasedVersion)
+        .map(migration -> Timestamp.toClock(migration.getHeader().createdAtMillis()))
+        .map(
+            clock ->
+                new SnapshotFilter(erasedVersion, Math.max(erasedClock, clock), subscription)
+                    .normalizeFilter(history))
+        .orElse(this);
+  }
+
   public SnapshotFilter limitToVersion(int schemaVersion) {
     return new SnapshotFilter(Math.min(erasedVersion, schemaVersion), erasedClock, subscription);
   }

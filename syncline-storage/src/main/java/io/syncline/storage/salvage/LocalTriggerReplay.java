@@ -18,6 +18,7 @@ import io.syncline.storage.row.RowOperation;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -70,10 +71,14 @@ final class LocalTriggerReplay {
     LocalTriggerSchema schema = new LocalTriggerSchema(database);
     TriggerMonitor monitor = new TriggerMonitor(database);
     LocalTriggerListener listener = new LocalTriggerListener(database, schema, monitor);
+    monitor.instrumentTriggers(triggers).forEach(trigger -> trigger.replaceDefinition(database));
+    monitor.runMonitored(
+        () ->
+            listener.removeOtherPartitions(
+                catalog, new PartitionStore(successor).getSubscription()));
     catalog.getLiveTables().stream()
         .filter(table -> schema.isObserved(table.getName()))
         .forEach(table -> compareRows(table, listener));
-    monitor.instrumentTriggers(triggers).forEach(trigger -> trigger.replaceDefinition(database));
     monitor.runMonitored(listener::applyChanges);
     triggers.forEach(trigger -> trigger.replaceDefinition(database));
   }

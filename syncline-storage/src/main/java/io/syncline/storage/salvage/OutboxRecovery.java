@@ -1,7 +1,9 @@
 package io.syncline.storage.salvage;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.SubscriptionCopier;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.OutboxRecordKind;
@@ -15,6 +17,8 @@ import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxBackup;
 import io.syncline.storage.outbox.OutboxEditor;
+import io.syncline.storage.sqlite.PartitionStore;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -268,9 +272,13 @@ final class OutboxRecovery {
     if (!copy.hasAllRowClocks()) {
       return false;
     }
-    Map<Integer, Long> referenceClocks = new AppliedBatches(reference).getMaxClocks();
+    Subscription common =
+        new PartitionStore(reference)
+            .getSubscription()
+            .intersectWith(copy.replica().getSubscription());
+    Map<Integer, Long> referenceClocks = new AppliedBatches(reference).getMaxClocks(common);
     return new AppliedBatches(database)
-        .getMaxClocks().entrySet().stream()
+        .getMaxClocks(common).entrySet().stream()
             .allMatch(site -> site.getValue() <= referenceClocks.getOrDefault(site.getKey(), 0L));
   }
 
@@ -279,12 +287,18 @@ final class OutboxRecovery {
         && canCompareWith(reference)
         && SalvageReport.tryStep(
             () -> {
-              Collector.checkComparable(database, reference.getFile());
+              Path referenceFile =
+                  SubscriptionCopier.selectPartitions(
+                      reference,
+                      copy.replica().getSubscription(),
+                      database.getFile().resolveSibling("reference.db"),
+                      schema.getClock());
+              Collector.checkComparable(database, referenceFile);
               if (comparesAllTables) {
                 database.runInTransaction(() -> Capture.removeTriggers(database));
               }
               SchemaRepair repair = new SchemaRepair(schema);
-              repair.repairSchema(reference.getFile());
+              repair.repairSchema(referenceFile);
               repair
                   .getReport()
                   .actions()

@@ -21,6 +21,7 @@ import io.syncline.storage.migration.ResidualBlocks;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.rebuild.load.PendingEditApplier;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -181,7 +182,10 @@ public final class ReplicaSalvage {
             () -> new OutboxRecovery(copy, report).recoverEdits(target.getDatabase()));
     // A migration can also change local tables.
     SalvageReport.tryStep(
-        () -> migrateReplica(copySchema, targetSchema, /* awaitsClocks= */ false));
+        () -> {
+          new PartitionStore(copy.getDatabase()).retainPartitions(target.getSubscription());
+          migrateReplica(copySchema, targetSchema, /* awaitsClocks= */ false);
+        });
     attachCopy();
     // Unlike a plain copy of their tables, this also counts the values.
     target.runWithoutFsync(

@@ -94,6 +94,12 @@ public final class SealPreparer implements AutoCloseable {
     hasSealed = true;
   }
 
+  /** Makes the next seal count as the first of a process. */
+  public void endSegment() {
+    segmentHeadHash = null;
+    hasSealed = false;
+  }
+
   /** Returns the argument for {@link EncodedEdits#continueSegment}. */
   @Nullable Hash getSegmentHeadHash() {
     return segmentHeadHash;

@@ -8,6 +8,7 @@ import io.syncline.storage.batch.AnnouncedCuts;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.batch.StagingLock;
 import io.syncline.storage.conflict.ConcurrentDeletes;
+import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.merge.ApplyException;
@@ -239,6 +240,9 @@ public final class Sealer {
       LOGGER.warn("edits of tables={} are too large to send", encoded.getOmittedTableNames());
       FileWarnings.recordOversizedEdits(
           stores.database, encoded.getOmittedTableNames(), stores.clock.getEpochMillis());
+    }
+    if (stores.outbox.isEmpty()) {
+      ConflictDetector.deleteUnshadowedVersions(stores.database);
     }
     stores.missed.checkBatches(encoded.getBatches(), stores.schema);
     stores.applied.recordApplied(encoded.getBatches());

@@ -123,6 +123,16 @@ public final class PartitionStore {
     storeNames(subscription.isAll() ? listNames() : subscription.getNames(), !subscription.isAll());
   }
 
+  /**
+   * Removes the names that {@code subscription} lacks, and no rows. A migration then does not await
+   * the blocks of those partitions, which no depot sends.
+   */
+  public void retainPartitions(Subscription subscription) {
+    if (!subscription.covers(getSubscription())) {
+      setSubscription(subscription.intersectWith(getSubscription()));
+    }
+  }
+
   /** Takes the subscription of {@code source}, or adds its names if it has none. */
   public void copyFrom(Database source) {
     PartitionStore other = new PartitionStore(source);

@@ -1,6 +1,7 @@
 package io.syncline.sync.bootstrap;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.NonBlockingSnapshotMerge;
@@ -14,6 +15,7 @@ import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.rebuild.RebuildPipeline;
 import io.syncline.storage.rebuild.load.ReplacementNeededException;
+import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.connection.SnapshotExchange;
 import io.syncline.sync.files.DurableFiles;
@@ -27,6 +29,7 @@ import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.PinFile;
+import io.syncline.sync.site.ScratchDirectory;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -208,6 +211,34 @@ public final class SnapshotCatchUp {
                               .execute(replica -> SkippedEntries.clearMark(replica.getDatabase()))
                               .thenApply(unused -> result));
             });
+  }
+
+  /**
+   * Removes the partitions that the signed subscription lacks, with a snapshot of the replica
+   * itself. Unlike {@link #changeSubscription}, this works at every schema version.
+   */
+  public CompletableFuture<Optional<MergeResult>> removePartitions(Runnable clockCheck) {
+    return services
+        .getReplica()
+        .submit(replica -> removePartitions(replica, clockCheck))
+        .thenCompose(result -> services.alignLog(false).thenApply(unused -> result));
+  }
+
+  private Optional<MergeResult> removePartitions(Replica replica, Runnable clockCheck) {
+    Site site = services.getSite();
+    Subscription held = replica.getSubscription();
+    if (site.getSubscription().covers(held)) {
+      return Optional.empty(); // Another process has removed them.
+    }
+    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
+      Path file = scratch.path().resolve("subscription.db");
+      replica.writeSnapshot(
+          file, new SnapshotFilter(0, 0, held.intersectWith(site.getSubscription())), clockCheck);
+      Optional<MergeResult> result =
+          replaceContents(replica, file, /* canDecline= */ false, clockCheck);
+      replica.makeDurable();
+      return result;
+    }
   }
 
   /** Like {@link #loadSnapshot}, unless the replica already has the site's signed subscription. */

@@ -117,7 +117,12 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     }
     reporter =
         new StatusReporter(
-            services, link, agreement.clockSteps(), this::isDepotIsolated, this::addHistoryProblem);
+            services,
+            link,
+            agreement.clockSteps(),
+            this::isDepotIsolated,
+            this::isPullMerged,
+            this::addHistoryProblem);
     snapshotSwitch = new SnapshotSwitch(services, agreement.welcome());
     parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
     distrustedDepotCount = services.getControl().getView().countDistrustedDepots();
@@ -398,6 +403,11 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     }
   }
 
+  private boolean isPullMerged() {
+    return !round.hasRemovedPartition()
+        && services.getApplier().getApplied().covers(agreement.peerVector());
+  }
+
   /** Unlike a {@link #pullProblem}, it leaves a live connection open. */
   private Status addHistoryProblem(Status status) {
     return status.getProblem().isEmpty()
@@ -473,7 +483,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     if (pullProblem == null && round.isSubscriptionOutdated()) {
       pullProblem =
           Text.format(
-              "this site keeps its partitions, because the subscription to %s needs a snapshot of schema version %d; raise or remove any pin, and sync again",
+              "this site cannot gain partitions, because the subscription to %s needs a snapshot of schema version %d; raise or remove any pin, and sync again",
               services.getSite().getSubscription(),
               services.getControl().getView().getSchemaVersion());
     }

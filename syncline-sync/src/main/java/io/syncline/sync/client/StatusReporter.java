@@ -42,6 +42,10 @@ final class StatusReporter {
   private final Link link;
   private final ClockStepDetector clockSteps;
   private final BooleanSupplier isDepotIsolated;
+
+  /** Whether the site has applied or holds all that its depot has of the site's partitions. */
+  private final BooleanSupplier isPullMerged;
+
   private final UnaryOperator<Status> completion;
   private final StatusSchedule schedule;
   private final Deque<CompletableFuture<ReportReply>> pendingReplies = new ArrayDeque<>();
@@ -57,7 +61,9 @@ final class StatusReporter {
       Link link,
       ClockStepDetector clockSteps,
       BooleanSupplier isDepotIsolated,
+      BooleanSupplier isPullMerged,
       UnaryOperator<Status> completion) {
+    this.isPullMerged = isPullMerged;
     this.completion = completion;
     this.isDepotIsolated = isDepotIsolated;
     this.services = services;
@@ -131,9 +137,7 @@ final class StatusReporter {
                 CompletableFuture.allOf(
                     status.getProblem().isEmpty() ? storeLastSync() : reply,
                     storeProblem(status, isRoundEnd),
-                    deleteReplicatedData(
-                        replicated,
-                        status.getProblem().isEmpty() && !isDepotIsolated.getAsBoolean())))
+                    deleteReplicatedData(replicated, !status.getProblem().isEmpty())))
         .thenApply(unused -> status);
   }
 
@@ -158,7 +162,7 @@ final class StatusReporter {
   }
 
   private CompletableFuture<Boolean> deleteReplicatedData(
-      VersionVector replicated, boolean isCurrent) {
+      VersionVector replicated, boolean hasProblem) {
     if (services.getSite().getIdentity().role().isDepot()) {
       return CompletableFuture.completedFuture(false); // Its server applies a depot's retention.
     }
@@ -169,10 +173,14 @@ final class StatusReporter {
     return pruner
         .pruneReplica(replicated)
         .thenCompose(
-            unused ->
-                isCurrent
-                    ? pruner.advanceHorizon(completeMillis)
-                    : CompletableFuture.completedFuture(false))
+            unused -> {
+              if (isDepotIsolated.getAsBoolean() || (hasProblem && !isPullMerged.getAsBoolean())) {
+                return CompletableFuture.completedFuture(false);
+              }
+              return hasProblem
+                  ? pruner.expireWaits(completeMillis)
+                  : pruner.advanceHorizon(completeMillis);
+            })
         .thenCombine(services.getLog().submitRead(this::chooseRangeAge), (unused, age) -> age)
         .thenCompose(
             age ->

@@ -6,6 +6,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.bootstrap.SnapshotCatchUp;
+import io.syncline.sync.control.PartitionRecords;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.NodeServices;
@@ -47,6 +48,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private @Nullable ClientSession countedSession;
   private @Nullable SchemaState initialSchema;
   private Subscription requestedSubscription = Subscription.ALL;
+  private int maxSchemaVersion;
   private long pushedEditCount;
   private long pushedByteCount;
   private long sentByteCount;
@@ -149,7 +151,13 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
                 services.getClockRecorder().readHelloFields(),
                 (created, fields) -> created.mergeFrom(fields))
             .thenCompose(created -> rebuild.readState().thenApply(unused -> created));
-    services.getReplica().executeAhead(Replica::prepareSeal);
+    services
+        .getReplica()
+        .executeAhead(
+            replica -> {
+              replica.endSegment();
+              replica.prepareSeal();
+            });
     return hello;
   }
 
@@ -243,21 +251,42 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     return !requestedSubscription.equals(services.getSite().getSubscription());
   }
 
+  /** Returns whether the last Hello named a partition that no depot sends to the site any more. */
+  boolean hasRemovedPartition() {
+    return !services.getSite().getSubscription().covers(requestedSubscription);
+  }
+
   /** Returns whether a snapshot must change the subscription, and no pin is known to prevent it. */
   boolean isSubscriptionChangeDue() {
     return isSubscriptionOutdated()
         && snapshotCount < MAX_SNAPSHOT_COUNT
-        && Objects.requireNonNull(initialSchema).maxVersion()
-            >= services.getControl().getView().getSchemaVersion();
+        && maxSchemaVersion >= services.getControl().getView().getSchemaVersion();
   }
 
   /** Call it after a complete pull. Completes with whether it has loaded a snapshot. */
   CompletableFuture<Boolean> finishPull(Link link, boolean needsSnapshot, Runnable clockCheck) {
-    if (isSubscriptionChangeDue()) {
-      return catchUp
-          .changeSubscription(link, this::reportDownload, clockCheck)
-          .thenApply(this::recordSnapshot);
+    if (!isSubscriptionOutdated()) {
+      return loadFinalSnapshot(link, needsSnapshot, clockCheck);
     }
+    return services
+        .getReplica()
+        .submit(SchemaState::read)
+        .thenCompose(
+            schema -> {
+              maxSchemaVersion = schema.maxVersion(); // A compatible migration raises the pin.
+              if (isSubscriptionChangeDue()) {
+                return catchUp
+                    .changeSubscription(link, this::reportDownload, clockCheck)
+                    .thenApply(this::recordSnapshot);
+              } else if (hasRemovedPartition() && snapshotCount < MAX_SNAPSHOT_COUNT) {
+                return catchUp.removePartitions(clockCheck).thenApply(this::recordSnapshot);
+              }
+              return loadFinalSnapshot(link, needsSnapshot, clockCheck);
+            });
+  }
+
+  private CompletableFuture<Boolean> loadFinalSnapshot(
+      Link link, boolean needsSnapshot, Runnable clockCheck) {
     return catchUp
         .finishPull(link, needsSnapshot && snapshotCount == 0, this::reportDownload, clockCheck)
         .thenApply(result -> result.isPresent() && recordSnapshot(result));
@@ -283,10 +312,11 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
 
   private Hello.Builder createHello(SchemaState schema) {
     initialSchema = initialSchema == null ? schema : initialSchema;
+    maxSchemaVersion = schema.maxVersion();
     acceptsOwnEntries = ownEntries.acceptsOwnEntries();
     requestedSubscription = schema.subscription();
     return Hello.newBuilder()
-        .addAllPartitionNames(requestedSubscription.getNames())
+        .addAllPartitionNames(PartitionRecords.encodeSubscription(requestedSubscription))
         .addAllReceiptStreamIds(schema.receiptStreamIds())
         .setMode(isWatching ? Hello.Mode.WATCH : Hello.Mode.ROUND)
         .setFirstPartEditCount(services.getSettings().firstPartEditCount())

@@ -58,6 +58,13 @@ public final class PartitionRecords {
     return names.isEmpty() ? Subscription.ALL : Subscription.of(names);
   }
 
+  /** Names the shared tables alone by the empty string, which is the name of no partition. */
+  public static List<String> encodeSubscription(Subscription subscription) {
+    return subscription.isAll() || !subscription.getNames().isEmpty()
+        ? subscription.getNames()
+        : List.of("");
+  }
+
   /**
    * Takes the XOR of the ids of each partition's new blocks, which are not among {@code records}.
    */

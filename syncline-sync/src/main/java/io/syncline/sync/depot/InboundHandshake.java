@@ -227,6 +227,9 @@ final class InboundHandshake implements Link.Listener {
               .setRefusal(Refusal.newBuilder().setReason(Refusal.Reason.FULL_VECTOR_NEEDED)));
       return;
     }
+    if (!partitions.isAll()) {
+      partitions.addRemovedStreams(peerVector.get());
+    }
     Welcome.Builder welcome =
         Welcome.newBuilder()
             .setEpochMillis(selectClock(hello).getEpochMillis())

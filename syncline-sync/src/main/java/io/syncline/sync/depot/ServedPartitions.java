@@ -9,7 +9,8 @@ import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.wire.VectorCodec;
-import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The partitions that a depot sends on one connection: those that the peer both holds and may
@@ -20,7 +21,7 @@ final class ServedPartitions {
   private final SiteIdentity peer;
   private final Subscription signed;
   private final Subscription served;
-  private final List<Long> receiptStreamIds;
+  private final Set<Long> receiptStreamIds;
   private boolean isOutdated;
 
   ServedPartitions(NodeServices services, SiteIdentity peer, Hello hello) {
@@ -29,7 +30,21 @@ final class ServedPartitions {
     signed = services.getSubscription(peer);
     served =
         signed.intersectWith(PartitionRecords.decodeSubscription(hello.getPartitionNamesList()));
-    receiptStreamIds = hello.getReceiptStreamIdsList();
+    receiptStreamIds = new TreeSet<>(hello.getReceiptStreamIdsList());
+  }
+
+  /**
+   * Adds the streams of {@code peerVector} whose partition the peer holds but no longer receives.
+   * Its Hello does not name them, and without their heads it would push its batches again.
+   */
+  void addRemovedStreams(VersionVector peerVector) {
+    Subscription writable = services.getControl().getView().getWritablePartitions(peer);
+    for (StreamHead peerHead : peerVector.listHeadsAhead(restrictVector(peerVector))) {
+      StreamHead head = services.getLog().getHeads().getHead(peerHead.streamId());
+      if (head.offset() > 0 && writable.contains(head.partitionId())) {
+        receiptStreamIds.add(head.streamId());
+      }
+    }
   }
 
   boolean isAll() {

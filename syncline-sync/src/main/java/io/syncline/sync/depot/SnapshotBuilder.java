@@ -83,7 +83,13 @@ final class SnapshotBuilder implements SnapshotSource {
                       ? requested.limitToVersion(schema.getVersion())
                       : requested)
                   .normalizeFilter(schema);
-          return new Variant(0, isDepot ? filter : filter.extendTo(sharedMillis, schema));
+          if (isDepot) {
+            return new Variant(0, filter);
+          }
+          return new Variant(
+              0,
+              (schema.getCatalog().isPartitioned() ? filter.extendToMigration(schema) : filter)
+                  .extendTo(sharedMillis, schema));
         });
   }
 

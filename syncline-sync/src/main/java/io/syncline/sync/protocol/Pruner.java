@@ -92,11 +92,7 @@ public final class Pruner {
         .getDatabase()
         .runWithoutFsync(
             () -> {
-              AwaitedWrites awaited = new AwaitedWrites(replica.getDatabase());
-              awaited.recordWaitStarts(nowMillis);
-              awaited.skipLostWrites(Math.min(completeMillis, nowMillis));
-              new ForgottenPredecessors(replica.getDatabase())
-                  .releaseSuccessors(nowMillis, Math.min(completeMillis, nowMillis));
+              expireWaits(replica, nowMillis, completeMillis);
               new CompletenessWatermark(replica.getDatabase())
                   .advanceTime(
                       Math.min(completeMillis, nowMillis),
@@ -106,6 +102,29 @@ public final class Pruner {
                   .recordContact(nowMillis, settings.deviceHistoryMillis());
               collector.advanceIfDue(nowMillis, historyMillis, !role.isDepot());
             });
+  }
+
+  /**
+   * The part of {@link #advanceHorizon} that a site with a problem needs too, because a wait can be
+   * the cause of that problem.
+   */
+  public CompletableFuture<Boolean> expireWaits(long completeMillis) {
+    long nowMillis = services.getClock().getEpochMillis();
+    return services
+        .getReplica()
+        .execute(
+            replica ->
+                replica
+                    .getDatabase()
+                    .runWithoutFsync(() -> expireWaits(replica, nowMillis, completeMillis)));
+  }
+
+  private static void expireWaits(Replica replica, long nowMillis, long completeMillis) {
+    AwaitedWrites awaited = new AwaitedWrites(replica.getDatabase());
+    awaited.recordWaitStarts(nowMillis);
+    awaited.skipLostWrites(Math.min(completeMillis, nowMillis));
+    new ForgottenPredecessors(replica.getDatabase())
+        .releaseSuccessors(nowMillis, Math.min(completeMillis, nowMillis));
   }
 
   /** Completes when the row clocks before the horizon are deleted, if the site has a horizon. */

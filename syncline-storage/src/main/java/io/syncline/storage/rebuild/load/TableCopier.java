@@ -16,6 +16,7 @@ import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -106,6 +107,9 @@ final class TableCopier implements AutoCloseable {
    */
   void replaceTables(
       Catalog catalog, Database snapshot, LocalTriggerListener triggers, CommitListener listener) {
+    triggers
+        .removeOtherPartitions(catalog, new PartitionStore(snapshot).getSubscription())
+        .forEach(listener::onTableReset);
     Map<Boolean, List<Table>> tablesByCopying =
         catalog.getTables().stream()
             .collect(
