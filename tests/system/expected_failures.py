@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Reads expected-failures.txt. As a program, checks that it agrees with the scripts and the lists of known issues."""
+"""Reads expected-failures.txt. As a program, checks that it agrees with the scripts and the README's known issues."""
 
 import re
 import sys
@@ -7,6 +7,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent
 RACE_PREFIX = "race:"
+OPEN_PREFIX = "open:"
 
 
 def read_rows() -> list[list[str]]:
@@ -16,32 +17,25 @@ def read_rows() -> list[list[str]]:
 
 def read_expected_failures() -> dict[str, list[str]]:
     """Returns the scripts of each open bug, by its id."""
-    return {row[0]: [name.removeprefix(RACE_PREFIX) for name in row[1:]] for row in read_rows()}
+    return {row[0]: [name.rpartition(":")[2] for name in row[1:]] for row in read_rows()}
 
 
-def read_race_scripts() -> set[str]:
-    """Returns the listed scripts whose result depends on timing, and which may therefore pass."""
-    return {name.removeprefix(RACE_PREFIX) for row in read_rows() for name in row[1:] if name.startswith(RACE_PREFIX)}
+def read_marked_scripts(prefix: str) -> set[str]:
+    """Returns the listed scripts that are marked with `prefix`."""
+    return {name.removeprefix(prefix) for row in read_rows() for name in row[1:] if name.startswith(prefix)}
 
 
-def read_documented_ids(page: str, next_cells_pattern: str = "") -> set[str]:
-    """Returns the bug id of each table row in `page` whose following cells match `next_cells_pattern`."""
-    return set(
-        re.findall(r"^\| ([a-z]+\d+) \|" + next_cells_pattern, (ROOT.parents[1] / page).read_text(), re.MULTILINE)
-    )
+def read_documented_ids() -> set[str]:
+    """Returns the bug id of each row of the README's known issues."""
+    return set(re.findall(r"^\| ([a-z]+\d+) \|", (ROOT.parents[1] / "README.md").read_text(), re.MULTILINE))
 
 
 def list_inconsistencies() -> list[str]:
     scripts_by_id = read_expected_failures()
-    loss_ids = read_documented_ids("docs/known-issues.md", r" \d \| loss \|")
     return [
         *(
-            f"{bug_id} is in only one of expected-failures.txt and docs/known-issues.md"
-            for bug_id in sorted(read_documented_ids("docs/known-issues.md") ^ scripts_by_id.keys())
-        ),
-        *(
-            f"{bug_id} must be in README.md if and only if its class in docs/known-issues.md is 'loss'"
-            for bug_id in sorted(read_documented_ids("README.md") ^ loss_ids)
+            f"{bug_id} is in only one of expected-failures.txt and README.md"
+            for bug_id in sorted(read_documented_ids() ^ scripts_by_id.keys())
         ),
         *(
             f"script {name} of {bug_id} does not exist"

@@ -21,6 +21,7 @@ LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
 HEADQUARTERS = "hq"
 ISOLATED_EXIT_CODE = 5
 PORT_RESERVATIONS: list[socket.socket] = []
+UNMET_PROMISES: list[str] = []
 
 
 class PromiseViolation(Exception):
@@ -43,6 +44,12 @@ def check_equal(actual: object, expected: object, description: str) -> None:
 def check_true(condition: bool, description: str) -> None:
     if not condition:
         raise PromiseViolation(description)
+
+
+def check_open_promise(condition: bool, description: str) -> None:
+    """Check a promise that an open bug breaks. The scenario continues, and its other checks must still hold."""
+    if not condition:
+        UNMET_PROMISES.append(description)
 
 
 def get_free_address() -> str:
@@ -259,6 +266,9 @@ def run_scenario(scenario: Callable[[Fleet, bool], None]) -> None:
     fleet = Fleet(root)
     try:
         scenario(fleet, "--control" in sys.argv)
+        if UNMET_PROMISES and "--control" not in sys.argv:
+            print("OPEN:", "; ".join(UNMET_PROMISES))
+            sys.exit(1)
         print("HOLDS")
     except PromiseViolation as violation:
         print("BROKEN:", " ".join(str(violation).split()))

@@ -13,7 +13,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, MissingPrerequisite, SetupError, check_equal, run_scenario
 
-PACKAGES = ["drizzle-kit@0.31.11", "drizzle-orm@0", "better-sqlite3@12"]
+PACKAGES = ["drizzle-kit@0.31.11", "drizzle-orm@0.44.7", "@libsql/client@0.15.15"]
 SCHEMA_SQL = """
 CREATE TABLE job(id INTEGER PRIMARY KEY, title TEXT);
 CREATE TABLE job_tag(job_id INTEGER NOT NULL, tag TEXT NOT NULL, PRIMARY KEY(job_id, tag));
@@ -36,7 +36,10 @@ def prepare_project(fleet: Fleet) -> Path:
     (project / "package.json").write_text("{}")
     if directory := os.getenv("NODE_MODULES_DIRECTORY"):
         (project / "node_modules").symlink_to(directory)
-    elif not shutil.which("npm") or subprocess.run(["npm", "install", *PACKAGES], cwd=project).returncode != 0:
+    elif (
+        not shutil.which("npm")
+        or subprocess.run(["npm", "install", "--ignore-scripts", "--no-audit", *PACKAGES], cwd=project).returncode != 0
+    ):
         raise MissingPrerequisite(f"npm cannot install {PACKAGES}; set NODE_MODULES_DIRECTORY")
     return project
 
@@ -54,7 +57,9 @@ def pull_schema(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(SCHEMA_SQL)
     fleet.add_devices("ana")
     path = fleet.root / ("base.db" if is_control else "ana/data.db")
-    run_program(project, "node_modules/.bin/drizzle-kit", "pull", "--dialect=sqlite", f"--url={path}", "--out=output")
+    run_program(
+        project, "node_modules/.bin/drizzle-kit", "pull", "--dialect=sqlite", f"--url=file:{path}", "--out=output"
+    )
     table_count = (project / "output/schema.ts").read_text().count("sqliteTable(")
     check_equal(run_program(project, "node", "-e", PARSER_SOURCE), "valid", f"schema.ts with {table_count} tables")
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.row_history import create_backup, restore_backup, wait_for_note
-from fleet import Fleet, check_equal, run_scenario, wait_until
+from fleet import Fleet, check_equal, check_open_promise, run_scenario, wait_until
 from support.clocks import DAY_S, JOB_SCHEMA_SQL, MachineClocks, collect_row_clocks
 from support.sync_processes import try_sync
 
@@ -41,6 +41,7 @@ def recover_collected_edits(fleet: Fleet, is_control: bool) -> None:
     wait_for_note(fleet, "hq", "lost")
     for site in "late", "a", "late", "a":
         try_sync(fleet, site)
+    check_open_promise(fleet.query_rows("a", NOTES_SQL)[0] == ("day 1",), "the recovered edit beats a later one")
     fleet.check_all_devices(NOTES_SQL, [("day 1" if is_control else "lost",), ("lost",)])
     listed = fleet.query_rows("late", "SELECT row_key, lost_value FROM syncline_conflicts ORDER BY 1")
     check_equal(listed, [(key, "day 1") for key in ([2] if is_control else [1, 2])], "conflicts of site=late")

@@ -10,7 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.row_history import collect_at_depot
-from fleet import Fleet, check_equal, check_true, run_scenario, wait_until
+from fleet import Fleet, check_equal, check_open_promise, check_true, run_scenario, wait_until
 from support.clocks import DAY_S, JOB_SCHEMA_SQL, MachineClocks, collect_row_clocks, run_sync, stop_server
 from support.sync_processes import try_sync
 
@@ -33,6 +33,7 @@ def deliver_old_edit(fleet: Fleet, is_control: bool) -> None:
     run_sync(fleet, "a", "north", expected_code=None)
     stop_server(fleet, "hq")
     result = [try_sync(fleet, site, "north") for site in ("late", "a")][-1]
+    check_open_promise(result.returncode == 0, "sync fails while headquarters is down")
     if not is_control:
         check_true(result.returncode == 1 and "headquarters" in result.stderr, f"sync of a: {result}")
         for site in "a", "north":

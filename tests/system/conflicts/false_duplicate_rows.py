@@ -11,7 +11,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.clocks import JOB_SCHEMA_SQL
-from fleet import Fleet, check_equal, run_scenario
+from fleet import Fleet, check_equal, check_open_promise, run_scenario
 
 
 def delete_and_save_rows(fleet: Fleet, is_control: bool) -> None:
@@ -28,6 +28,7 @@ def delete_and_save_rows(fleet: Fleet, is_control: bool) -> None:
 
     hint_count = 0 if is_control else 1
     status = fleet.get_status("a")
+    check_open_promise(status["conflict_hint_count"] == 0, "a hint names rows that are not duplicated")
     check_equal((status["conflict_count"], status["conflict_hint_count"]), (0, hint_count), "counts in status")
     report = json.loads(fleet.run_command("conflicts", "a", "--json").stdout)
     check_equal((report["conflict_count"], report["conflicts"], len(report["hints"])), (0, [], hint_count), "conflicts")

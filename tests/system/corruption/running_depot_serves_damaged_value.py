@@ -11,7 +11,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.row_history import enroll_site, execute_without_triggers, wait_for_full_comparison
-from fleet import Fleet, check_equal, check_true, run_scenario
+from fleet import Fleet, check_equal, check_open_promise, check_true, run_scenario
 from support.clocks import JOB_SCHEMA_SQL, NOTE_SQL
 
 
@@ -31,6 +31,7 @@ def join_from_running_depot(fleet: Fleet, is_control: bool) -> None:
     if not is_control:  # The trigger, in place of a flipped bit.
         execute_without_triggers(fleet, "north", "UPDATE job SET note = 'oew' WHERE id = 1")
     fleet.run_command("join", "a", "--credentials", enroll_site(fleet, "a", "device", "north"))
+    check_open_promise(fleet.query_rows("a", NOTE_SQL) == [("new",)], "the laptop has joined with the damaged value")
     for site in "a", "north":
         if fleet.query_rows(site, NOTE_SQL) != [("new",)]:
             arguments = "compare", site, "--depot", fleet.addresses["hq"]

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_equal, check_true, get_class_path, run_scenario
+from fleet import Fleet, check_equal, check_open_promise, check_true, get_class_path, run_scenario
 
 SOURCE_FILE = Path(__file__).resolve().parents[1] / "support/programs/ReadFilesInCommit.java"
 
@@ -36,6 +36,7 @@ def compare_with_plain_sqlite(fleet: Fleet, is_control: bool) -> None:
     check_true(exit_code != 0 and "may or may not be stored" in error_text, f"the driver fails: {error_text}")
     for site in "plain", "hq":
         check_equal(fleet.query_rows(site, "SELECT id FROM job"), [(1,)], f"{site}: rows")
+    check_open_promise((2,) in fleet.query_rows("hq", "SELECT id FROM job"), "the other process's commit is lost")
     warnings = fleet.get_status("hq")["warnings"]
     check_true(any("can be lost" in warning for warning in warnings), f"status warns: {warnings}")
 

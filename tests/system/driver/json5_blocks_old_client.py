@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_equal, get_class_path, run_scenario, wait_until
+from fleet import Fleet, check_equal, check_open_promise, get_class_path, run_scenario, wait_until
 
 SCHEMA_SQL = "CREATE TABLE report(id INTEGER PRIMARY KEY, note TEXT, body TEXT, meter AS (body ->> 'meter'));"
 PLAIN_CLIENT_SOURCE = """
@@ -58,6 +58,7 @@ def update_json5_row(fleet: Fleet, is_control: bool) -> None:
     )
 
     plain_result = update_note(fleet, "plain")
+    check_open_promise(read_meter(fleet, "a") == [(7,)], "the client cannot read the merged row's VIRTUAL column")
     check_equal(update_note(fleet, "a"), plain_result, "a: UPDATE of note, compared with plain SQLite")
     if is_control:
         check_equal(plain_result, (None, [("updated", body)]), "plain: UPDATE of note")

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_equal, check_true, run_scenario, wait_until
+from fleet import Fleet, check_equal, check_open_promise, check_true, run_scenario, wait_until
 
 
 def migrate_beside_local_table(fleet: Fleet, is_control: bool) -> None:
@@ -18,6 +18,7 @@ def migrate_beside_local_table(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("a", "CREATE TABLE local_draft AS SELECT 'report' AS content; INSERT INTO job VALUES (1)")
     fleet.publish_migration(f"CREATE TABLE {'IF NOT EXISTS' if is_control else ''} local_draft(id, content TEXT);")
     result = fleet.run_command("sync", "a", expected_code=0 if is_control else 1)
+    check_open_promise(result.returncode == 0, "a local table blocks the migration")
     wait_until(lambda: fleet.query_rows("hq", "SELECT id FROM job") == [(1,)], "the laptop's edit arrives")
     table_name = "local_draft"
     if not is_control:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.row_history import PART_KEY_CHANGE_SQL, migrate_held_row
-from fleet import HEADQUARTERS, Fleet, check_equal, run_scenario, wait_until
+from fleet import HEADQUARTERS, Fleet, check_equal, check_open_promise, run_scenario, wait_until
 
 QUANTITY_SQL = "SELECT quantity FROM part WHERE id = 'VALVE-2'"
 
@@ -19,6 +19,7 @@ def restore_after_key_change(fleet: Fleet, is_control: bool) -> None:
     migrate_held_row(fleet, is_control, PART_KEY_CHANGE_SQL)
     if not is_control:
         result = fleet.run_command("compare", "a", "--keep", "site", expected_code=None)
+        check_open_promise(result.returncode == 0, "compare --keep site cannot send the held row")
         names_remedy = "write the values that you need from the view syncline_differences" in result.stderr
         check_equal((result.returncode, names_remedy), (1, True), f"exit code and remedy ({result.stderr})")
         [(site_row,)] = fleet.query_rows(

@@ -9,7 +9,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.clocks import DAY_S, AmbiguousHistories, LOST_VALUE_SQL, NOTE_SQL, run_sync
-from fleet import Fleet, check_equal, check_true, run_scenario
+from fleet import Fleet, check_equal, check_open_promise, check_true, run_scenario
 from support.recovery import corrupt_table
 
 
@@ -31,6 +31,8 @@ def compare_histories(fleet: Fleet, is_control: bool) -> None:
         warning = run_sync(fleet, "a")["stderr"]
         check_true("earliest possible times" in warning, f"warning of a: {warning}")
         fleet.sync_all()
+        later_note = [(f"{authors[-1]}{runner.history_index}",)]
+        check_open_promise(fleet.query_rows("b", NOTE_SQL) == later_note, "the later edit has lost")
         fleet.check_all_devices(NOTE_SQL, [(f"b{runner.history_index}",)])
         lost_values = fleet.query_rows("a", LOST_VALUE_SQL)
         check_true((f"a{runner.history_index}",) in lost_values, f"a lists only {lost_values}")

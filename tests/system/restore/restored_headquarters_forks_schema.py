@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_true, run_scenario, wait_until
+from fleet import Fleet, check_open_promise, check_true, run_scenario, wait_until
 from support.clocks import JOB_SCHEMA_SQL, stop_server
 from support.row_history import create_backup, restore_backup
 from support.sync_processes import try_sync
@@ -40,6 +40,7 @@ def publish_after_restore(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("early", "INSERT INTO job VALUES (12, 'confirmed', 'Kiel')")
     sync_until_success(fleet, "early")
     result = try_sync(fleet, "recent")
+    check_open_promise(result.returncode == 0, "version 2 is published twice, so the laptop cannot sync")
     check_true(result.returncode == 1 and "--missing-from" in result.stderr, f"sync of recent: {result.stderr}")
 
     stop_server(fleet, "hq")

@@ -11,7 +11,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.row_history import create_backup, restore_backup, sync_until_note, wait_for_note
-from fleet import Fleet, check_equal, check_true, run_scenario, wait_until
+from fleet import Fleet, check_equal, check_open_promise, check_true, run_scenario, wait_until
 from support.clocks import JOB_SCHEMA_SQL, stop_server
 from support.sync_processes import try_sync
 
@@ -24,6 +24,7 @@ def delete_files(fleet: Fleet, site: str, pattern: str) -> None:
 def check_conflicts(fleet: Fleet, site: str, is_list_complete: bool) -> None:
     report = json.loads(fleet.run_command("conflicts", site, "--json").stdout)
     period = report["unknown_conflicts"]
+    check_open_promise(period is None, f"{site} cannot list its lost write")
     check_equal(fleet.get_status(site)["unknown_conflicts"], period, f"period in the status of {site}")
     if is_list_complete:
         check_equal((period, [item["value"] for item in report["conflicts"]]), (None, [site]), f"conflicts of {site}")

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, PromiseViolation, check_equal, check_true, run_scenario, wait_until
+from fleet import Fleet, PromiseViolation, check_equal, check_open_promise, check_true, run_scenario, wait_until
 from support.clocks import JOB_SCHEMA_SQL, NOTE_SQL, stop_server
 from support.row_history import sync_until_note
 from support.sync_processes import try_sync
@@ -50,6 +50,7 @@ def check_write_rejected(fleet: Fleet, sql: str) -> None:
     try:
         fleet.execute_sql("a", sql)
     except sqlite3.IntegrityError as error:
+        check_open_promise("syncline unpin" not in str(error), f"the pinned laptop rejects {sql=}")
         check_true("syncline unpin" in str(error), f"{sql=} failed without the remedy: {error}")
     else:
         raise PromiseViolation(f"{sql=} succeeded above the application's pin")

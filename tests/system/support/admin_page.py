@@ -79,8 +79,11 @@ class Browser:
     def evaluate_script(self, script: str) -> object:
         return self.call_method("Runtime.evaluate", expression=script, returnByValue=True)["result"].get("value")
 
+    def open_address(self, server: AdminServer, fragment: str) -> None:
+        self.call_method("Page.navigate", url=f"http://admin:{server.read_token()}@{server.address}/#{fragment}")
+
     def load_page(self, server: AdminServer) -> None:
-        self.call_method("Page.navigate", url=f"http://admin:{server.read_token()}@{server.address}/")
+        self.open_address(server, "")
         wait_until(lambda: self.evaluate_script("!!document.querySelector('#devices td')"), "the page lists a device")
 
     def list_devices(self, device_filter: str = "all") -> dict[str, dict[str, str]]:

@@ -13,7 +13,16 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from fleet import HEADQUARTERS, Fleet, SetupError, check_equal, check_true, get_skewed_environment, wait_until
+from fleet import (
+    HEADQUARTERS,
+    Fleet,
+    SetupError,
+    check_equal,
+    check_open_promise,
+    check_true,
+    get_skewed_environment,
+    wait_until,
+)
 
 MINUTE_S = 60
 HOUR_S = 3600
@@ -393,6 +402,8 @@ class AmbiguousHistories:
         for self.history_index, history in enumerate(histories):
             evidence.append(self.run_history(history))
             last_authors.append(self.authors[-1])
+            winning_note = [(f"{self.authors[-1]}{self.history_index}",)]
+            check_open_promise(self.fleet.query_rows("b", NOTE_SQL) == winning_note, "the later edit has lost")
             self.fleet.check_all_devices(NOTE_SQL, [(f"{winner}{self.history_index}",)])
             lost_values = self.fleet.query_rows(loser, LOST_VALUE_SQL)
             check_true((f"{loser}{self.history_index}",) in lost_values, f"{loser} lists only {lost_values}")

@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, SetupError, check_equal, check_true, run_scenario
+from fleet import Fleet, SetupError, check_equal, check_open_promise, check_true, run_scenario
 from support.page_writer import format_series
 from support.sync_processes import try_sync
 
@@ -56,6 +56,7 @@ def insert_on_clones(fleet: Fleet, is_control: bool) -> None:
         lost_rows = set.union(*saved_rows.values()) - set(fleet.query_rows(site, "SELECT * FROM job"))
         check_true(listed_rows == lost_rows, f"{site} lists {len(listed_rows)} rows, and {len(lost_rows)} are lost")
         check_equal(bool(lost_rows), not is_control, f"whether {site} lacks rows")
+        check_open_promise(not lost_rows, f"{site} lacks {len(lost_rows)} saved rows")
         warnings = str(fleet.get_status(site)["warnings"])
         check_equal("another copy of this site" in warnings, not is_control, f"warning of {site}")
 

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_equal, run_scenario
+from fleet import Fleet, check_equal, check_open_promise, run_scenario
 
 SCHEMA_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, note TEXT);"
 
@@ -31,6 +31,7 @@ def insert_computed_key(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_device("a")
     fleet.sync_device("b")
     check_equal(fleet.query_rows("b", "SELECT id FROM job ORDER BY id"), expected_keys, "replicated keys")
+    check_open_promise(fleet.query_rows("b", "SELECT min(id) FROM job") == [(1,)], "the key expression ran twice")
 
 
 run_scenario(insert_computed_key)

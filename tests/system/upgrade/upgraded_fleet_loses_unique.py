@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import LAUNCHER, Fleet, check_equal, get_previous_launcher, run_scenario
+from fleet import LAUNCHER, Fleet, check_equal, check_open_promise, get_previous_launcher, run_scenario
 
 SCHEMA_SQL = """
 CREATE TABLE meter(code TEXT PRIMARY KEY, serial TEXT UNIQUE);
@@ -32,7 +32,11 @@ def adopt_copied_definition(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("init", "hq", "--from", fleet.root / "original.db")
     if not is_control:
         check_equal(read_definition(fleet, "meter").replace("meter", "gauge"), read_definition(fleet, "gauge"), "text")
+    with contextlib.closing(sqlite3.connect(fleet.root / "unopened.db")) as connection:
+        connection.executescript(read_definition(fleet, "meter"))
     fleet.launcher = LAUNCHER
+    result = fleet.run_command("init", "other-hq", "--from", fleet.root / "unopened.db", expected_code=None)
+    check_open_promise(result.returncode != 0, "init adopts the copied definition without its UNIQUE constraint")
     fleet.run_command("status", "hq")
     with contextlib.closing(sqlite3.connect(fleet.root / "export.db")) as connection:
         connection.executescript(read_definition(fleet, "meter"))
