@@ -31,13 +31,21 @@ final class ListedRows implements AutoCloseable {
   private int deferredCaseCount;
 
   ListedRows(Replica replica, Migration migration, Path directory) {
+    this(replica, migration, Database.createWithRollbackJournal(directory.resolve("list.db")));
+  }
+
+  private ListedRows(Replica replica, Migration migration, Database list) {
     this.replica = replica;
     this.migration = migration;
-    list = Database.createWithRollbackJournal(directory.resolve("list.db"));
+    this.list = list;
     list.executeScript("BEGIN"); // Only this connection reads it.
     Metadata.createTables(list);
     DroppedValues.createTables(list);
     missedEdits = new MissedEditStore(list, replica.getSiteId(), replica.getSchema().getClock());
+  }
+
+  static ListedRows createInFile(Replica replica, Migration migration, Path file) {
+    return new ListedRows(replica, migration, Database.createWithRollbackJournal(file));
   }
 
   /** Adds a late row that the file has not seen. */

@@ -71,6 +71,11 @@ final class LiveTable implements AutoCloseable {
     return table;
   }
 
+  /** Returns the case-folded names of the columns that an INSERT fills, in their order. */
+  List<String> listStoredNames() {
+    return info.getStoredColumns().stream().map(column -> foldCase(column.name())).toList();
+  }
+
   /** Ignores the {@code words} that name no column. */
   Columns resolveColumns(List<String> words) {
     List<String> names =
