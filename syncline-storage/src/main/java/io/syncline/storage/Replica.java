@@ -24,6 +24,7 @@ import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.conflict.ConcurrentDeletes;
 import io.syncline.storage.conflict.Conflicts;
@@ -635,6 +636,9 @@ public final class Replica implements AutoCloseable {
     database.runInTransaction(
         () -> {
           FileWarnings.recordNewCopy(database, clock.getEpochMillis());
+          if (siteId == Migration.AUTHOR_SITE_ID) {
+            new ShadowInputs(database).recordRestore(clock.getEpochMillis());
+          }
           if (schema.findDrift().isEmpty()) {
             KeyCounters.skipKeys(database, schema.getCatalog());
           }

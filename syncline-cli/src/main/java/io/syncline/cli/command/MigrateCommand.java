@@ -75,7 +75,7 @@ final class MigrateCommand extends SiteCommand {
       List<Migration> migrations = List.of();
       if (!plans.isEmpty()) {
         try (ScratchDirectory scratch = ScratchDirectory.createForExport(site);
-            MigrationDryRun dryRun = workflow.runOnCopy(plans, scratch.path())) {
+            MigrationDryRun dryRun = workflow.runOnCopy(plans, scratch.path(), !isDryRun)) {
           reports = dryRun.getResults().stream().map(this::showPlan).toList();
           fleetReport = showImpact(site, replica, plans);
           if (!isDryRun) {

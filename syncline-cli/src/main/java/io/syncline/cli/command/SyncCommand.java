@@ -13,6 +13,7 @@ import io.syncline.cli.process.ShutdownSignal;
 import io.syncline.cli.report.MergeWriterReport;
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
+import io.syncline.planner.correction.BatchLog;
 import io.syncline.planner.correction.Corrector;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.VersionVector;
@@ -139,7 +140,7 @@ final class SyncCommand extends SiteCommand {
         ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Corrector corrector = new Corrector(replica);
       boolean isDue = corrector.isDue();
-      while (corrector.correctLateEdits(scratch.path(), () -> {})) {
+      while (corrector.correctLateEdits(BatchLog.of(site::openLog), scratch.path(), () -> {})) {
         // Each call runs a bounded step of the search.
       }
       return isDue;

@@ -80,8 +80,14 @@ public final class MigrationWorkflow {
    * @throws SchemaRefusedException if one fails on this site's rows or local objects
    */
   public MigrationDryRun runOnCopy(List<MigrationPlan> plans, Path scratchDirectory) {
+    return runOnCopy(plans, scratchDirectory, /* keepsShadows= */ true);
+  }
+
+  /** Like {@link #runOnCopy(List, Path)}. {@code keepsShadows} is false if nothing is published. */
+  public MigrationDryRun runOnCopy(
+      List<MigrationPlan> plans, Path scratchDirectory, boolean keepsShadows) {
     plans.stream().findFirst().ifPresent(plan -> checkReadyFor(plan.migration()));
-    MigrationDryRun dryRun = new MigrationDryRun(schema, scratchDirectory);
+    MigrationDryRun dryRun = new MigrationDryRun(schema, scratchDirectory, keepsShadows);
     try {
       dryRun.runPlans(plans);
       return dryRun;

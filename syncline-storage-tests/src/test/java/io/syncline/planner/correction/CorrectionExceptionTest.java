@@ -292,6 +292,7 @@ class CorrectionExceptionTest {
       default -> {
         fleet.editRows(otherLaptop, "UPDATE job SET price = 7");
         otherLaptop.writeSnapshot(directory.resolve("snapshot.db"));
+        fleet.setLogCoverage(BatchLog.Coverage.TRUNCATED);
         headquarters.mergeSnapshot(directory.resolve("snapshot.db"));
       }
     }

@@ -14,6 +14,7 @@ import io.syncline.planner.publish.MigrationDryRun;
 import io.syncline.planner.publish.MigrationWorkflow;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.log.Interval;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.migration.ResidualBlocks;
@@ -30,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +47,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   private final WriterMode writerMode;
   private long epochMillis = Clock.SYSTEM.getEpochMillis();
   private int directoryCount;
+  private BatchLog.Coverage logCoverage = BatchLog.Coverage.COMPLETE;
 
   CorrectionFleet(Path directory, int siteCount, WriterMode writerMode, String schemaSql) {
     this.directory = directory;
@@ -149,7 +152,21 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   }
 
   boolean runCorrectionStep(Runnable stopCheck) {
-    return new Corrector(getHeadquarters()).correctLateEdits(createDirectory(), stopCheck);
+    return new Corrector(getHeadquarters())
+        .correctLateEdits(this::readLog, createDirectory(), stopCheck);
+  }
+
+  /** Makes the log of headquarters lack the batches that it gets in snapshots. */
+  void setLogCoverage(BatchLog.Coverage coverage) {
+    logCoverage = coverage;
+  }
+
+  /** The replicas have no applied vectors, so this passes the whole log. */
+  private BatchLog.Coverage readLog(List<Interval> intervals, Consumer<Batch> consumer) {
+    if (logCoverage == BatchLog.Coverage.COMPLETE) {
+      log.values().forEach(consumer);
+    }
+    return logCoverage;
   }
 
   /** Migrates every site, and delivers every edit. */

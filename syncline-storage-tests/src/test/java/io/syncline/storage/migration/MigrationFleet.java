@@ -14,6 +14,7 @@ import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.planner.correction.BatchLog;
 import io.syncline.planner.correction.Corrector;
 import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.planner.publish.MigrationDryRun;
@@ -132,7 +133,10 @@ public final class MigrationFleet implements Clock, AutoCloseable {
     exchangeBatches();
     Corrector corrector = new Corrector(headquarters);
     if (corrector.isDue()) {
-      corrector.correctLateEdits(directory.resolve("correction"), () -> {});
+      corrector.correctLateEdits(
+          (intervals, consumer) -> BatchLog.Coverage.TRUNCATED,
+          directory.resolve("correction"),
+          () -> {});
       assertThat(new LateEditQueue(headquarters.getDatabase()).listClosings(0)).isEmpty();
       exchangeBatches();
     }

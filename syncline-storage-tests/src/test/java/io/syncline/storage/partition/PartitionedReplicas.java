@@ -9,6 +9,7 @@ import io.syncline.core.migration.Migration;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.planner.correction.BatchLog;
 import io.syncline.planner.correction.Corrector;
 import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.planner.publish.MigrationDryRun;
@@ -178,7 +179,9 @@ final class PartitionedReplicas implements Clock, AutoCloseable {
   /** Delivers every migration and edit, and then the corrections. */
   void syncAll() {
     exchangeBatches();
-    new Corrector(getHeadquarters()).correctLateEdits(createDirectory(), () -> {});
+    new Corrector(getHeadquarters())
+        .correctLateEdits(
+            (intervals, consumer) -> BatchLog.Coverage.TRUNCATED, createDirectory(), () -> {});
     exchangeBatches();
   }
 

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,7 @@ public final class MissedEditStore {
     int oldestVersion = Integer.MAX_VALUE;
     for (Batch batch : batches) {
       if (MissedWriteNotice.isNotice(batch)) {
-        store.storeNotice(MissedWriteNotice.decode(batch), this::isListedAuthor);
+        storeNotice(MissedWriteNotice.decode(batch));
       } else if (isListedAuthor(batch.header().siteId())) {
         oldestVersion = Math.min(oldestVersion, batch.header().schemaVersion());
       }
@@ -64,8 +65,46 @@ public final class MissedEditStore {
     }
   }
 
+  private void storeNotice(MissedWriteNotice notice) {
+    if (!ShadowInputs.hasInputClocks(notice)) {
+      store.storeNotice(notice, this::isListedAuthor);
+    } else if (siteId == Migration.AUTHOR_SITE_ID) {
+      new ShadowInputs(database).storeInputClocks(notice);
+    }
+  }
+
+  /** At headquarters: queues {@code batch}, which was applied without {@link #checkBatches}. */
+  public void queueAppliedBatch(Batch batch, Migration migration) {
+    new ShadowInputs(database).recordBatch(batch);
+    if (MissedWriteNotice.isNotice(batch)) {
+      storeNotice(MissedWriteNotice.decode(batch));
+    } else if (!batch.isEnvelope()) {
+      new LateEditQueue(database).addBatch(batch, migration);
+    }
+  }
+
+  /**
+   * At headquarters: makes the queue of {@code migration} get the batches that {@code next} has
+   * applied and {@code previous} has not. The log has them after the applied vector of {@code
+   * previous}, except those that it holds.
+   */
+  public void requestRefill(Migration migration, Database previous, Database next) {
+    new ShadowInputs(database)
+        .requestRefill(migration.getVersion(), new AppliedBatches(previous).getVector());
+    new QuarantinedBatchStore(previous)
+        .forEachBatch(
+            batch -> {
+              if (new AppliedBatches(next)
+                      .isChainApplied(batch.header().siteId(), batch.toChainHead())
+                  && !new QuarantinedBatchStore(next).contains(batch.hash())) {
+                queueAppliedBatch(batch, migration);
+              }
+            });
+  }
+
   /** A shadow is copied before its migration applies, so a known migration already counts. */
   private void queueBatches(List<Batch> batches, SchemaHistory history, int oldestVersion) {
+    batches.forEach(new ShadowInputs(database)::recordBatch);
     if (batches.stream()
         .anyMatch(
             batch -> !batch.isEnvelope() && !Migration.isReservedSiteId(batch.header().siteId()))) {
@@ -147,7 +186,7 @@ public final class MissedEditStore {
   /** Lists the late edits in {@code shadow}, which has {@code catalog} and was never corrected. */
   public void listShadowEdits(Database shadow, Catalog catalog, Migration migration) {
     for (TableUse use : migration.getResidualEffects().tables()) {
-      checkMergedRows(shadow, migration, use, catalog.getTable(use.tableId()), time -> true);
+      checkMergedRows(shadow, migration, catalog.getTable(use.tableId()));
     }
   }
 
@@ -200,7 +239,7 @@ public final class MissedEditStore {
     for (TableUse use : effects.tables()) {
       Table table = previous.findTable(use.tableId());
       if (table != null && !table.isDropped()) {
-        checkMergedRows(database, migration, use, table, time -> true);
+        checkMergedRows(database, migration, table);
       }
     }
   }
@@ -211,16 +250,14 @@ public final class MissedEditStore {
    */
   public void checkSnapshot(Database snapshot, List<Table> snapshotTables, SchemaHistory history) {
     Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
-    Map<Integer, AppliedChain> chains = new HashMap<>();
-    new AppliedBatches(snapshot).forEachChain(chains::put);
-    chains
-        .entrySet()
-        .removeIf(
-            entry ->
-                !isListedAuthor(entry.getKey())
-                    || entry.getValue().getMaxClock()
-                        <= appliedClocks.getOrDefault(entry.getKey(), 0L));
-    closeIncompleteShadows(chains, appliedClocks, history);
+    Map<Integer, AppliedChain> chains = readNewChains(snapshot, appliedClocks);
+    LateEditQueue queue = new LateEditQueue(database);
+    for (int version : queue.listVersions()) {
+      Migration migration = history.findMigration(version).orElseThrow();
+      if (queue.findGeneration(version).isPresent() && hasNewInputs(snapshot, migration)) {
+        requestRefill(migration, database, snapshot);
+      }
+    }
     int oldestVersion = Integer.MAX_VALUE;
     for (Map.Entry<Integer, AppliedChain> entry : chains.entrySet()) {
       AppliedChain chain = entry.getValue();
@@ -233,52 +270,123 @@ public final class MissedEditStore {
     }
     for (int version = history.getVersion(); version > oldestVersion; version--) {
       Migration migration = history.findMigration(version).orElseThrow();
-      if (siteId != Migration.AUTHOR_SITE_ID && expectsCorrection(migration)) {
-        continue;
-      }
-      long minLateClock = findMinLateClock(migration, chains, appliedClocks);
-      Predicate<@Nullable Timestamp> isNewAndOlder =
-          time -> {
-            if (time != null && time.siteId() == 0) {
-              // A recovered edit has no author, and only an upper bound of its clock.
-              return siteId == Migration.AUTHOR_SITE_ID && time.clock() >= minLateClock;
-            }
-            AppliedChain chain = time == null ? null : chains.get(time.siteId());
-            return time != null
-                && chain != null
-                && time.clock() > appliedClocks.getOrDefault(time.siteId(), 0L)
-                && chain.findVersion(time.clock()).orElse(Integer.MAX_VALUE)
-                    < migration.getVersion();
-          };
-      for (TableUse use : migration.getResidualEffects().tables()) {
-        snapshotTables.stream()
-            .filter(table -> table.getId() == use.tableId())
-            .forEach(table -> checkMergedRows(snapshot, migration, use, table, isNewAndOlder));
+      if (siteId == Migration.AUTHOR_SITE_ID
+          ? queue.findGeneration(version).isEmpty()
+          : !expectsCorrection(migration)) {
+        forEachOlderRow(
+            snapshot,
+            snapshotTables,
+            migration,
+            chains,
+            appliedClocks,
+            row -> listUncorrectedRow(migration, row));
       }
     }
   }
 
-  /** A snapshot has the result of its batches, which a shadow on an older version cannot merge. */
-  private void closeIncompleteShadows(
-      Map<Integer, AppliedChain> newChains,
-      Map<Integer, Long> appliedClocks,
-      SchemaHistory history) {
-    LateEditQueue queue = new LateEditQueue(database);
-    for (int version : queue.listVersions()) {
-      if (newChains.containsKey(history.findMigration(version).orElseThrow().getCorrectionSiteId())
-          || newChains.entrySet().stream()
-              .anyMatch(
-                  entry ->
-                      entry
-                          .getValue()
-                          .mayHaveOlderBatch(
-                              appliedClocks.getOrDefault(entry.getKey(), 0L), version))) {
-        queue.closeShadowEarly(
-            version,
-            "headquarters received some of them only in a snapshot",
-            clock.getEpochMillis());
+  /**
+   * At headquarters: passes the late writes of {@code migration} that its {@code tables} show, and
+   * that follow {@code knownClocks}.
+   */
+  public void forEachLateRow(
+      List<Table> tables,
+      Migration migration,
+      Map<Integer, Long> knownClocks,
+      Consumer<LateEditQueue.Row> consumer) {
+    forEachOlderRow(
+        database, tables, migration, readNewChains(database, knownClocks), knownClocks, consumer);
+  }
+
+  private Map<Integer, AppliedChain> readNewChains(
+      Database source, Map<Integer, Long> knownClocks) {
+    Map<Integer, AppliedChain> chains = new HashMap<>();
+    new AppliedBatches(source)
+        .forEachChain(
+            (authorId, chain) -> {
+              if (isListedAuthor(authorId)
+                  && chain.getMaxClock() > knownClocks.getOrDefault(authorId, 0L)) {
+                chains.put(authorId, chain);
+              }
+            });
+    return chains;
+  }
+
+  private void forEachOlderRow(
+      Database source,
+      List<Table> tables,
+      Migration migration,
+      Map<Integer, AppliedChain> chains,
+      Map<Integer, Long> knownClocks,
+      Consumer<LateEditQueue.Row> consumer) {
+    long minLateClock = findMinLateClock(migration, chains, knownClocks);
+    Predicate<@Nullable Timestamp> isNewAndOlder =
+        time -> {
+          if (time != null && time.siteId() == 0) {
+            // A recovered edit has no author, and only an upper bound of its clock.
+            return siteId == Migration.AUTHOR_SITE_ID && time.clock() >= minLateClock;
+          }
+          AppliedChain chain = time == null ? null : chains.get(time.siteId());
+          return time != null
+              && chain != null
+              && time.clock() > knownClocks.getOrDefault(time.siteId(), 0L)
+              && chain.findVersion(time.clock()).orElse(Integer.MAX_VALUE) < migration.getVersion();
+        };
+    for (Table table : tables) {
+      if (migration.getResidualEffects().findTableUse(table.getId()).isPresent()) {
+        forEachMergedRow(source, migration, table, isNewAndOlder, consumer);
       }
     }
+  }
+
+  /** Returns whether {@code snapshot} can have late edits or corrections that this site lacks. */
+  private boolean hasNewInputs(Database snapshot, Migration migration) {
+    AppliedBatches applied = new AppliedBatches(database);
+    AppliedBatches snapshotBatches = new AppliedBatches(snapshot);
+    Map<Integer, Long> appliedClocks = new ShadowInputs(database).getAppliedClocks(migration);
+    // The clocks of corrections do not increase, because their chains fork.
+    return snapshotBatches.getMaxClocks().keySet().stream()
+            .filter(
+                authorId ->
+                    Migration.isReservedSiteId(authorId) && authorId != Migration.RESIDUAL_SITE_ID)
+            .anyMatch(
+                authorId ->
+                    snapshotBatches.readChain(authorId).findOldestVersion().orElse(0)
+                            <= migration.getVersion()
+                        && !applied.containsChain(authorId, snapshotBatches.encodeChain(authorId)))
+        || readNewChains(snapshot, appliedClocks).entrySet().stream()
+            .filter(entry -> entry.getKey() != Migration.RESIDUAL_SITE_ID)
+            .anyMatch(
+                entry ->
+                    entry
+                        .getValue()
+                        .mayHaveOlderBatch(
+                            appliedClocks.getOrDefault(entry.getKey(), 0L),
+                            migration.getVersion()));
+  }
+
+  /**
+   * At headquarters before {@code migration}: returns whether a table that its file uses shows a
+   * write of that version or a later one.
+   */
+  public boolean hasNewSchemaWrite(Catalog previous, Migration migration) {
+    if (!new AppliedBatches(database).hasBatchOfVersion(migration.getVersion())) {
+      return false;
+    }
+    Map<Integer, AppliedChain> chains = readNewChains(database, Map.of());
+    Predicate<@Nullable Timestamp> isNewer =
+        time -> {
+          AppliedChain chain = time == null ? null : chains.get(time.siteId());
+          return time != null
+              && chain != null
+              && chain.findVersion(time.clock()).orElse(0) >= migration.getVersion();
+        };
+    boolean[] isFound = {false};
+    previous.getLiveTables().stream()
+        .filter(table -> migration.getResidualEffects().findTableUse(table.getId()).isPresent())
+        .forEach(
+            table ->
+                forEachMergedRow(database, migration, table, isNewer, row -> isFound[0] = true));
+    return isFound[0];
   }
 
   /**
@@ -309,24 +417,28 @@ public final class MissedEditStore {
             .anyMatch(entry -> effects.isLate(entry.getKey(), entry.getValue()));
   }
 
-  private void checkMergedRows(
+  private void checkMergedRows(Database source, Migration migration, Table table) {
+    forEachMergedRow(
+        source, migration, table, time -> true, row -> listUncorrectedRow(migration, row));
+  }
+
+  private static void forEachMergedRow(
       Database source,
       Migration migration,
-      TableUse use,
       Table table,
-      Predicate<@Nullable Timestamp> isChecked) {
+      Predicate<@Nullable Timestamp> isChecked,
+      Consumer<LateEditQueue.Row> consumer) {
     try (TableRows rows = new TableRows(source, table)) {
       new RowClocks(source)
           .forEachClock(
               table,
               row -> {
                 if (hasLateWrite(migration, selectWrites(row, isChecked))) {
-                  checkRow(
-                      migration,
-                      migration.getResidualEffects(),
-                      use,
-                      selectWrites(
-                          row.isVisible() ? rows.loadValues(row.key(), row) : row, isChecked));
+                  consumer.accept(
+                      new LateEditQueue.Row(
+                          table.getId(),
+                          selectWrites(
+                              row.isVisible() ? rows.loadValues(row.key(), row) : row, isChecked)));
                 }
               });
     }

@@ -194,7 +194,7 @@ public final class QuarantinedBatchStore {
         header.predecessor(),
         header.maxClock(),
         header.schemaVersion(),
-        getRequiredVersion(header),
+        getRequiredVersion(batch),
         header.editCount(),
         stored.header(),
         stored.bodyId(),
@@ -230,7 +230,7 @@ public final class QuarantinedBatchStore {
                 database.execute(
                     "UPDATE _syncline_held SET min_clock = ?, required_version = ? WHERE hash = ?",
                     computeMinClock(batch),
-                    getRequiredVersion(batch.header()),
+                    getRequiredVersion(batch),
                     batch.hash()));
   }
 
@@ -259,10 +259,12 @@ public final class QuarantinedBatchStore {
         .filter(this::contains);
   }
 
-  private static int getRequiredVersion(BatchHeader header) {
+  private int getRequiredVersion(Batch batch) {
+    BatchHeader header = batch.header();
     return header.siteId() == Migration.RESIDUAL_SITE_ID
         ? header.schemaVersion()
-        : header.requiredVersion();
+        : Math.max(
+            header.requiredVersion(), new PendingShadows(database).findRequiredVersion(batch));
   }
 
   public void recordError(Hash hash, String error) {
@@ -480,8 +482,7 @@ public final class QuarantinedBatchStore {
     database.runInTransaction(
         () ->
             listPostponedBatches("TRUE", schemaVersion)
-                .forEach(
-                    batch -> setRequiredVersion(batch.hash(), getRequiredVersion(batch.header()))));
+                .forEach(batch -> setRequiredVersion(batch.hash(), getRequiredVersion(batch))));
   }
 
   private Stream<Batch> listPostponedBatches(String conditionSql, int schemaVersion) {
@@ -493,7 +494,7 @@ public final class QuarantinedBatchStore {
             bodies::mapBatch,
             schemaVersion)
         .stream()
-        .filter(batch -> getRequiredVersion(batch.header()) <= schemaVersion);
+        .filter(batch -> getRequiredVersion(batch) <= schemaVersion);
   }
 
   /** Suspends collection until the batch is applied, which it can be if {@code isComplete}. */
@@ -554,7 +555,7 @@ public final class QuarantinedBatchStore {
         batch ->
             database.execute(
                 "UPDATE _syncline_held SET required_version = ?1 WHERE hash = ?2 AND required_version > ?1",
-                getRequiredVersion(batch.header()),
+                getRequiredVersion(batch),
                 batch.hash()));
   }
 

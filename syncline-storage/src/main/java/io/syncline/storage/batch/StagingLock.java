@@ -14,7 +14,12 @@ public final class StagingLock {
 
   /** Runs {@code work} under the shared lock of the directory of {@code replica}. */
   public static <T> T callShared(Database replica, Supplier<T> work) {
-    try (Database lock = Database.createWithRollbackJournal(getLockFile(replica))) {
+    return callShared(getLockFile(replica), work);
+  }
+
+  /** Runs {@code work} under the shared lock of {@code lockFile}. */
+  public static <T> T callShared(Path lockFile, Supplier<T> work) {
+    try (Database lock = Database.createWithRollbackJournal(lockFile)) {
       lock.executeScript("BEGIN; SELECT count(*) FROM sqlite_schema");
       return work.get();
     }

@@ -7,6 +7,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.MissedEditStore;
 import io.syncline.storage.batch.SealedBatches;
+import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,6 +129,7 @@ public final class FileWarnings {
         OVERSIZED_EDIT_PREFIX,
         nowMillis - WARNING_MILLIS);
     warnings.addAll(new LateEditQueue(database).listClosings(nowMillis - WARNING_MILLIS));
+    warnings.addAll(new ShadowInputs(database).listDelays());
     MissedEditStore.findWarning(database).ifPresent(warnings::add);
     new Differences(database).describeRepairs(nowMillis - WARNING_MILLIS).ifPresent(warnings::add);
     return warnings;

@@ -12,6 +12,7 @@ import io.syncline.storage.batch.AwaitedWrites.Wait;
 import io.syncline.storage.batch.Dependency;
 import io.syncline.storage.batch.Dependency.Kind;
 import io.syncline.storage.batch.HeldForkBatches;
+import io.syncline.storage.batch.PendingShadows;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.RevivingInserts;
 import io.syncline.storage.batch.SealedBatches;
@@ -59,6 +60,7 @@ final class BatchScheduler {
   private final AwaitedWrites awaited;
   private final HeldForkBatches forkBatches;
   private final RevivingInserts revivingInserts;
+  private final PendingShadows pendingShadows;
   private final RowDependencies rows;
   private final boolean hasHeldBatches;
   private final Subscription subscription;
@@ -93,6 +95,7 @@ final class BatchScheduler {
     awaited = new AwaitedWrites(database);
     forkBatches = new HeldForkBatches(database);
     revivingInserts = new RevivingInserts(database, schemaVersion);
+    pendingShadows = new PendingShadows(database);
     hasHeldBatches = !held.isEmpty();
     subscription = rows.getSubscription();
   }
@@ -345,7 +348,10 @@ final class BatchScheduler {
    * Returns whether the site has the schema version and the row clocks that {@code batch} needs.
    */
   private boolean isUsable(Batch batch) {
-    boolean isFit = batch.header().requiredVersion() <= schemaVersion;
+    boolean isFit =
+        batch.header().requiredVersion() <= schemaVersion
+            && (pendingShadows.findRequiredVersion(batch) <= schemaVersion
+                || held.findReplayableBatch(batch.hash(), schemaVersion).isPresent());
     return isFit
         && ((!horizon.excludesBatch(batch) && !revivingInserts.needsHistory(batch))
             || held.isHeldWithHistory(batch.hash())

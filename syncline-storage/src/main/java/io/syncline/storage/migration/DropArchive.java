@@ -122,13 +122,23 @@ public final class DropArchive {
                                 == migration.getVersion()))) {
       return;
     }
-    writeDurably(
-        migration,
-        archive ->
-            rows.accept(
-                row ->
-                    addLateValues(
-                        migration.getCatalog().getTable(row.tableId()), row.state(), archive)));
+    AtomicBoolean hasValue = new AtomicBoolean();
+    rows.accept(
+        row -> {
+          Table table = migration.getCatalog().getTable(row.tableId());
+          if (row.state().cells().stream().anyMatch(cell -> table.isConsumed(cell.columnId()))) {
+            hasValue.set(true);
+          }
+        });
+    if (hasValue.get()) {
+      writeDurably(
+          migration,
+          archive ->
+              rows.accept(
+                  row ->
+                      addLateValues(
+                          migration.getCatalog().getTable(row.tableId()), row.state(), archive)));
+    }
   }
 
   private static void addLateValues(Table table, RowState row, Database archive) {

@@ -78,6 +78,17 @@ public final class MigrationStore {
         migration.encode());
   }
 
+  /**
+   * In a copy of a dry run: stores {@code migration} instead of the draft that the copy has run.
+   */
+  public void replaceDraft(Migration migration) {
+    database.execute(
+        "INSERT INTO _syncline_migration VALUES (?1, 0, ?2, ?3) ON CONFLICT DO UPDATE SET hash = ?2, content = ?3",
+        migration.getVersion(),
+        migration.getHash(),
+        migration.encode());
+  }
+
   void markApplied(int version) {
     database.execute("UPDATE _syncline_migration SET is_applied = 1 WHERE version = ?", version);
   }

@@ -1,6 +1,7 @@
 package io.syncline.sync.depot;
 
 import io.syncline.core.migration.Migration;
+import io.syncline.planner.correction.BatchLog;
 import io.syncline.planner.correction.Corrector;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.VersionVector;
@@ -94,7 +95,10 @@ final class CorrectionTask {
                       try (ScratchDirectory scratch =
                           ScratchDirectory.createForExport(services.getSite())) {
                         new Corrector(replica)
-                            .correctLateEdits(scratch.path(), this::checkNotClosed);
+                            .correctLateEdits(
+                                BatchLog.of(services.getSite()::openLog),
+                                scratch.path(),
+                                this::checkNotClosed);
                       }
                     }));
   }

@@ -77,8 +77,9 @@ final class DropArchiveEntries {
 
   private static boolean isCorrupt(Path file) {
     try (Database database = Database.createWithRollbackJournal(file)) {
-      // SQLite treats a file of 0 bytes as a valid database.
-      return database.queryLong("SELECT 1 FROM sqlite_schema") == 0
+      // SQLite treats a file of 0 bytes as a valid database. Release 0.4.0 wrote intact files
+      // without tables.
+      return database.queryLong("PRAGMA page_count") == 0
           || database.queryLong("SELECT quick_check != 'ok' FROM pragma_quick_check") != 0;
     } catch (StorageException e) {
       if (!e.isCorrupt()) {

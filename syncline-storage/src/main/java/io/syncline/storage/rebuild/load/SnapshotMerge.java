@@ -167,28 +167,29 @@ final class SnapshotMerge {
    */
   void replaceTables(Consumer<Interval> removalCheck, Runnable tableReplacement) {
     Subscription subscription = new PartitionStore(snapshot).getSubscription();
-    new AppliedBatches(snapshot)
-        .getVector()
-        .listMissing(stores.applied.getVector().restrictTo(subscription))
-        .forEach(removalCheck);
+    List<Interval> removedIntervals =
+        new AppliedBatches(snapshot)
+            .getVector()
+            .listMissing(stores.applied.getVector().restrictTo(subscription));
+    removedIntervals.forEach(removalCheck);
     if (!new PartitionStore(stores.database).getSubscription().covers(subscription)) {
       new CompletenessWatermark(stores.database)
           .limitTime(new CompletenessWatermark(snapshot).getCompleteMillis());
     }
     new PartitionStore(stores.database).copyFrom(snapshot);
 
+    if (!removedIntervals.isEmpty()) {
+      LateEditQueue lateEdits = new LateEditQueue(stores.database);
+      for (int version : lateEdits.listVersions()) {
+        lateEdits.closeShadowEarly(
+            version,
+            "headquarters has replaced its rows with a snapshot that lacks some of its edits",
+            stores.clock.getEpochMillis());
+      }
+    }
     stores.missed.checkSnapshot(snapshot, catalog.getLiveTables(), stores.schema);
     ReplicaPosition.recordReplacement(stores.database);
     recordUnexaminedPeriod();
-    LateEditQueue lateEdits = new LateEditQueue(stores.database);
-    lateEdits
-        .listVersions()
-        .forEach(
-            version ->
-                lateEdits.closeShadowEarly(
-                    version,
-                    "headquarters has replaced its rows with a snapshot",
-                    stores.clock.getEpochMillis()));
     stores.applied.clear();
     stores.held.forEachBatch(
         batch -> stores.held.releaseBatch(batch.header().siteId(), batch.hash()));

@@ -1,0 +1,166 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.Envelope;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.LateEditQueue.Part;
+import io.syncline.storage.batch.MissedEditStore;
+import io.syncline.storage.batch.QuarantinedBatchStore;
+import io.syncline.storage.batch.ShadowInputs;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Establishes the precondition of a {@link CorrectionRun}: its shadow and the queue together have
+ * every late edit that headquarters has applied, and every edit that an earlier run had.
+ */
+final class RunInputs {
+  private static final long MAX_REFILL_BYTES_PER_TRANSACTION = 4 << 20;
+  private static final int MAX_NAMED_SITE_COUNT = 10;
+
+  private final Replica replica;
+  private final Database database;
+  private final Migration migration;
+  private final int version;
+  private final LateEditQueue queue;
+  private final ShadowInputs state;
+
+  RunInputs(Replica replica, Migration migration) {
+    this.replica = replica;
+    this.migration = migration;
+    database = replica.getDatabase();
+    version = migration.getVersion();
+    queue = new LateEditQueue(database);
+    state = new ShadowInputs(database);
+  }
+
+  /**
+   * Queues the batches that headquarters applied during the publication, or got in a snapshot.
+   *
+   * @throws MissingInputException if {@code log} has yet to receive them
+   * @throws UnusableShadowException if it no longer has them
+   */
+  void refillQueue(Database shadow, BatchLog log) {
+    Optional<ShadowInputs.Refill> refill = state.findRefill(version);
+    if (refill.isEmpty()) {
+      return;
+    }
+    // The site deletes a sealed batch once the applied vector covers it, so these come first.
+    database.runInTransaction(
+        () -> queueBatches(replica.getSealedBatches().listBatches(0, Integer.MAX_VALUE), shadow));
+    List<Batch> group = new ArrayList<>();
+    long[] byteCount = {0};
+    Consumer<Batch> consumer =
+        batch -> {
+          group.add(batch);
+          byteCount[0] += batch.body().getSize();
+          if (byteCount[0] >= MAX_REFILL_BYTES_PER_TRANSACTION) {
+            database.runInTransaction(() -> queueBatches(group, shadow));
+            group.clear();
+            byteCount[0] = 0;
+          }
+        };
+    BatchLog.Coverage coverage =
+        log.readBatches(
+            refill.get().startVector().listMissing(replica.getAppliedVector()), consumer);
+    if (coverage == BatchLog.Coverage.TRUNCATED) {
+      throw new UnusableShadowException(
+          "headquarters received some of them only in a snapshot, and its log lacks them");
+    } else if (coverage == BatchLog.Coverage.PENDING) {
+      throw new MissingInputException("its log lacks edits that it received in a snapshot");
+    }
+    database.runInTransaction(
+        () -> {
+          queueBatches(group, shadow);
+          state.finishRefill(version, refill.get());
+        });
+  }
+
+  /** A batch that is not applied yet is queued when it is merged. */
+  private void queueBatches(List<Batch> batches, Database shadow) {
+    MissedEditStore missedEdits =
+        new MissedEditStore(database, replica.getSiteId(), replica.getSchema().getClock());
+    for (Batch carrier : batches) {
+      Batch batch = Envelope.unwrapRelease(carrier);
+      boolean isCandidate =
+          batch.isEnvelope()
+              || batch.header().schemaVersion() < version
+              || batch.header().siteId() == migration.getCorrectionSiteId();
+      if (isCandidate && isApplied(database, batch) && !isApplied(shadow, batch)) {
+        missedEdits.queueAppliedBatch(batch, migration);
+      }
+    }
+  }
+
+  private static boolean isApplied(Database replica, Batch batch) {
+    return new AppliedBatches(replica).isChainApplied(batch.header().siteId(), batch.toChainHead())
+        && !new QuarantinedBatchStore(replica).contains(batch.hash());
+  }
+
+  /**
+   * Throws {@link MissingInputException} unless the precondition holds for {@code shadow}, which
+   * has no generation before its first run.
+   */
+  void checkComplete(Database shadow) {
+    if (state.findRefill(version).isPresent()) {
+      throw new MissingInputException("it has yet to queue edits that it received in a snapshot");
+    }
+    Map<Integer, Long> appliedClocks = state.getAppliedClocks(migration);
+    Map<Integer, Long> shadowClocks = new AppliedBatches(shadow).getMaxClocks();
+    TreeSet<Integer> siteIds = new TreeSet<>();
+    Consumer<Map<Integer, Long>> check =
+        inputClocks ->
+            inputClocks.forEach(
+                (siteId, clock) -> {
+                  if (siteId != Migration.RESIDUAL_SITE_ID
+                      && appliedClocks.getOrDefault(siteId, 0L) < clock
+                      && !clock.equals(shadowClocks.get(siteId))) {
+                    siteIds.add(siteId);
+                  }
+                });
+    if (new LateEditQueue(shadow).findGeneration(version).isEmpty()) {
+      check.accept(migration.getResidualEffects().appliedClocks());
+    }
+    check.accept(state.getInputClocks(version));
+    if (!siteIds.isEmpty()) {
+      throw new MissingInputException(
+          Text.format(
+              "it has not regained edits of siteIds=%s that an earlier run of the file had",
+              siteIds.stream().limit(MAX_NAMED_SITE_COUNT).toList()));
+    }
+  }
+
+  /**
+   * Merges into the new shadow in {@code file} the queued edits that are not late, which a restored
+   * headquarters has regained, and returns their parts. No run may omit one of them.
+   */
+  List<Part> mergeEditsOfFirstRun(Path file) {
+    try (Replica shadow = ShadowRun.openCopy(file, replica.getSchema().getClock())) {
+      Map<Integer, Long> shadowClocks = new AppliedBatches(shadow.getDatabase()).getMaxClocks();
+      Map<Integer, Long> firstRunClocks = migration.getResidualEffects().appliedClocks();
+      List<Part> parts = new ArrayList<>();
+      for (Part part : queue.listLateParts(version, Long.MAX_VALUE)) {
+        BatchHeader header = queue.readPart(part).header();
+        long lastClock = firstRunClocks.getOrDefault(header.siteId(), 0L);
+        // If the shadow ends with that clock, an earlier one is from another copy of the author.
+        if (header.minClock() <= lastClock
+            && shadowClocks.getOrDefault(header.siteId(), 0L) != lastClock) {
+          parts.add(part);
+        }
+      }
+      ShadowRun.mergeBatches(shadow, parts.stream().map(queue::readPart));
+      return parts;
+    }
+  }
+}
