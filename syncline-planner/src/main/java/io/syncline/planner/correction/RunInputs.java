@@ -4,6 +4,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.Envelope;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
@@ -18,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +36,7 @@ final class RunInputs {
   private final int version;
   private final LateEditQueue queue;
   private final ShadowInputs state;
+  private int testedPartCount;
 
   RunInputs(Replica replica, Migration migration) {
     this.replica = replica;
@@ -108,37 +110,72 @@ final class RunInputs {
         && !new QuarantinedBatchStore(replica).contains(batch.hash());
   }
 
-  /**
-   * Throws {@link MissingInputException} unless the precondition holds for {@code shadow}, which
-   * has no generation before its first run.
-   */
-  void checkComplete(Database shadow) {
+  /** Throws {@link MissingInputException} if the queue can lack an input of a sent correction. */
+  void checkQueue(Database shadow) {
     if (state.findRefill(version).isPresent()) {
       throw new MissingInputException("it has yet to queue edits that it received in a snapshot");
     }
+    List<Integer> siteIds = listMissingSiteIds(state.getInputClocks(version), shadow);
+    if (!siteIds.isEmpty()) {
+      throw createError(siteIds);
+    }
+  }
+
+  /**
+   * Returns the error for the edits of the first run that headquarters and the new {@code shadow}
+   * lack. They can be lost for good, so the caller tests whether the file's result depends on them.
+   *
+   * @throws MissingInputException if that test has failed, and nothing was queued since
+   */
+  Optional<MissingInputException> findFirstRunGap(Database shadow) {
+    if (new LateEditQueue(shadow).findGeneration(version).isPresent()) {
+      return Optional.empty();
+    }
+    Map<Integer, Long> clocks = new TreeMap<>(migration.getResidualEffects().appliedClocks());
+    clocks.remove(Migration.RESIDUAL_SITE_ID);
+    // An open shadow of an earlier version computes a lost correction again, under any clock.
+    queue.listVersions().stream()
+        .filter(other -> other < version && queue.findGeneration(other).isPresent())
+        .map(other -> replica.getSchema().findMigration(other).orElseThrow().getCorrectionSiteId())
+        .forEach(clocks::remove);
+    // Each envelope and notice after the last edit of headquarters has raised only the counter.
+    clocks.computeIfPresent(
+        Migration.AUTHOR_SITE_ID,
+        (siteId, clock) ->
+            clock.equals(new AppliedBatches(shadow).getMaxClock(siteId))
+                ? clock
+                : clock & ~Timestamp.MAX_COUNTER);
+    List<Integer> siteIds = listMissingSiteIds(clocks, shadow);
+    if (siteIds.isEmpty()) {
+      return Optional.empty();
+    }
+    testedPartCount = queue.listLateParts(version, Long.MAX_VALUE).size();
+    if (state.hasFailedTest(version, testedPartCount)) {
+      throw createError(siteIds);
+    }
+    return Optional.of(createError(siteIds));
+  }
+
+  /** Records that the result depends on the edits of {@link #findFirstRunGap}. */
+  void recordFailedTest() {
+    state.recordFailedTest(version, testedPartCount);
+  }
+
+  private List<Integer> listMissingSiteIds(Map<Integer, Long> inputClocks, Database shadow) {
     Map<Integer, Long> appliedClocks = state.getAppliedClocks(migration);
     Map<Integer, Long> shadowClocks = new AppliedBatches(shadow).getMaxClocks();
-    TreeSet<Integer> siteIds = new TreeSet<>();
-    Consumer<Map<Integer, Long>> check =
-        inputClocks ->
-            inputClocks.forEach(
-                (siteId, clock) -> {
-                  if (siteId != Migration.RESIDUAL_SITE_ID
-                      && appliedClocks.getOrDefault(siteId, 0L) < clock
-                      && !clock.equals(shadowClocks.get(siteId))) {
-                    siteIds.add(siteId);
-                  }
-                });
-    if (new LateEditQueue(shadow).findGeneration(version).isEmpty()) {
-      check.accept(migration.getResidualEffects().appliedClocks());
-    }
-    check.accept(state.getInputClocks(version));
-    if (!siteIds.isEmpty()) {
-      throw new MissingInputException(
-          Text.format(
-              "it has not regained edits of siteIds=%s that an earlier run of the file had",
-              siteIds.stream().limit(MAX_NAMED_SITE_COUNT).toList()));
-    }
+    return inputClocks.entrySet().stream()
+        .filter(entry -> appliedClocks.getOrDefault(entry.getKey(), 0L) < entry.getValue())
+        .filter(entry -> !entry.getValue().equals(shadowClocks.get(entry.getKey())))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static MissingInputException createError(List<Integer> siteIds) {
+    return new MissingInputException(
+        Text.format(
+            "it has not regained edits of siteIds=%s that an earlier run of the file had",
+            siteIds.stream().limit(MAX_NAMED_SITE_COUNT).toList()));
   }
 
   /**

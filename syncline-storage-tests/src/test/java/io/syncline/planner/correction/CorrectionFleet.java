@@ -181,7 +181,9 @@ final class CorrectionFleet implements Clock, AutoCloseable {
     exchangeBatches();
     correctLateEdits(() -> {});
     exchangeBatches();
-    assertThat(new Corrector(getHeadquarters()).isDue()).isFalse();
+    assertThat(new Corrector(getHeadquarters()).isDue())
+        .as("warnings=%s", listWarnings(getHeadquarters()))
+        .isFalse();
   }
 
   Path backUpHeadquarters() {

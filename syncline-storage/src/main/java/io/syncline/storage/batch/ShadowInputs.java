@@ -28,6 +28,7 @@ public final class ShadowInputs {
   private static final String REFILL_VECTOR = "refill_vector";
   private static final String REFILL_REQUEST_COUNT = "refill_request_count";
   private static final String INPUT_CLOCK = "clock:";
+  private static final String TESTED_PART_COUNT = "tested_part_count";
   private static final String DELAY = "delay";
   private static final String RESTORE_MILLIS = PREFIX + "restore_millis";
 
@@ -195,6 +196,15 @@ public final class ShadowInputs {
       clocks.put(Migration.AUTHOR_SITE_ID, metadata.getLong(REGAINED_CLOCK));
     }
     return clocks;
+  }
+
+  /** Records that a run with {@code partCount} queued parts lacked inputs of the first run. */
+  public void recordFailedTest(int version, int partCount) {
+    metadata.setValue(formatName(version, TESTED_PART_COUNT), partCount + 1);
+  }
+
+  public boolean hasFailedTest(int version, int partCount) {
+    return metadata.getLong(formatName(version, TESTED_PART_COUNT)) == partCount + 1;
   }
 
   /** Records why the late edits of {@code version} wait, for {@link #listDelays}. */
