@@ -194,6 +194,10 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   }
 
   void restoreHeadquarters(Path backup) {
+    restoreHeadquarters(backup, /* isPinned= */ false);
+  }
+
+  void restoreHeadquarters(Path backup, boolean isPinned) {
     getHeadquarters().close();
     Path restored = createDirectory();
     copyFiles(backup, restored);
@@ -201,6 +205,20 @@ final class CorrectionFleet implements Clock, AutoCloseable {
         backup.resolve(ShadowFiles.DIRECTORY_NAME), restored.resolve(ShadowFiles.DIRECTORY_NAME));
     replicas.set(0, configureReplica(Replica.open(restored.resolve("data.db"), this)));
     getHeadquarters().recordRestore();
+    if (isPinned) {
+      getHeadquarters().getSchema().setPin(getHeadquarters().getSchema().getVersion());
+    }
+    migrateSite(getHeadquarters());
+  }
+
+  /** Consumes {@code snapshotFile} to replace the database of headquarters. The shadows stay. */
+  void replaceHeadquarters(Path snapshotFile) throws IOException {
+    Path file = getHeadquarters().getDatabase().getFile();
+    getHeadquarters().close();
+    DatabaseFiles.deleteDatabase(file);
+    Files.move(snapshotFile, file);
+    replicas.set(
+        0, configureReplica(Replica.createFromSnapshot(file, Migration.AUTHOR_SITE_ID, this)));
     migrateSite(getHeadquarters());
   }
 

@@ -90,7 +90,10 @@ public final class MissedEditStore {
    */
   public void requestRefill(Migration migration, Database previous, Database next) {
     new ShadowInputs(database)
-        .requestRefill(migration.getVersion(), new AppliedBatches(previous).getVector());
+        .requestRefill(
+            migration.getVersion(),
+            new AppliedBatches(previous).getVector(),
+            new ShadowInputs(previous).getAppliedClocks(migration));
     new QuarantinedBatchStore(previous)
         .forEachBatch(
             batch -> {
@@ -252,9 +255,15 @@ public final class MissedEditStore {
     Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
     Map<Integer, AppliedChain> chains = readNewChains(snapshot, appliedClocks);
     LateEditQueue queue = new LateEditQueue(database);
-    for (int version : queue.listVersions()) {
+    Predicate<Migration> isLeftToCorrector =
+        migration ->
+            migration.isCorrectedAt(clock.getEpochMillis())
+                || queue.findGeneration(migration.getVersion()).isPresent();
+    for (int version = history.getVersion();
+        siteId == Migration.AUTHOR_SITE_ID && version > 0;
+        version--) {
       Migration migration = history.findMigration(version).orElseThrow();
-      if (queue.findGeneration(version).isPresent() && hasNewInputs(snapshot, migration)) {
+      if (isLeftToCorrector.test(migration) && hasNewInputs(snapshot, migration)) {
         requestRefill(migration, database, snapshot);
       }
     }
@@ -270,9 +279,7 @@ public final class MissedEditStore {
     }
     for (int version = history.getVersion(); version > oldestVersion; version--) {
       Migration migration = history.findMigration(version).orElseThrow();
-      if (siteId == Migration.AUTHOR_SITE_ID
-          ? queue.findGeneration(version).isEmpty()
-          : !expectsCorrection(migration)) {
+      if (!isLeftToCorrector.test(migration)) {
         forEachOlderRow(
             snapshot,
             snapshotTables,

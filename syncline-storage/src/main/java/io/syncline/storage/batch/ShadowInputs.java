@@ -18,14 +18,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What headquarters must have before it runs a migration's file again. A run without an edit that
  * the first run or a sent correction had would undo that edit's results on every site.
  */
 public final class ShadowInputs {
+  /** Selects the versions that have a {@link Refill}. */
+  static final String REFILL_VERSIONS_SQL =
+      "SELECT CAST(substr(name, 14) AS INTEGER) FROM _syncline_meta WHERE name GLOB 'shadow_input:*:refill'";
+
   private static final String PREFIX = "shadow_input:";
-  private static final String REFILL_VECTOR = "refill_vector";
+  private static final String REFILL = "refill";
   private static final String REFILL_REQUEST_COUNT = "refill_request_count";
   private static final String INPUT_CLOCK = "clock:";
   private static final String TESTED_PART_COUNT = "tested_part_count";
@@ -44,51 +49,60 @@ public final class ShadowInputs {
   /**
    * The queue may lack the batches that follow {@code startVector}.
    *
+   * @param knownClocks per site id, the last edit that is queued or processed
    * @param requestCount changes with each {@link #requestRefill}
    */
-  public record Refill(VersionVector startVector, long requestCount) {}
+  public record Refill(
+      VersionVector startVector, Map<Integer, Long> knownClocks, long requestCount) {}
 
   public ShadowInputs(Database database) {
     this.database = database;
     metadata = new Metadata(database);
   }
 
-  /** Records that batches after {@code startVector} were applied without being queued. */
-  public void requestRefill(int version, VersionVector startVector) {
+  /** Records a {@link Refill}, in the transaction that applies batches without queueing them. */
+  public void requestRefill(
+      int version, VersionVector startVector, Map<Integer, Long> knownClocks) {
+    Optional<Refill> pending = findRefill(version);
+    Map<Integer, Long> clocks = pending.map(Refill::knownClocks).orElse(knownClocks);
+    VersionVector vector =
+        pending.map(refill -> refill.startVector().intersectWith(startVector)).orElse(startVector);
     ByteWriter writer = new ByteWriter();
-    findRefill(version)
-        .map(refill -> refill.startVector().intersectWith(startVector))
-        .orElse(startVector)
+    writer.writeVarint(clocks.size());
+    Stream.concat(clocks.entrySet().stream(), vector.entrySet().stream())
         .forEach(
-            (streamId, offset) -> {
-              writer.writeVarint(streamId);
-              writer.writeVarint(offset);
+            entry -> {
+              writer.writeVarint(entry.getKey().longValue());
+              writer.writeVarint(entry.getValue());
             });
-    writer.writeVarint(0);
-    metadata.setValue(formatName(version, REFILL_VECTOR), writer.toByteArray());
+    metadata.setValue(formatName(version, REFILL), writer.toByteArray());
     metadata.addToCounter(formatName(version, REFILL_REQUEST_COUNT), 1);
   }
 
   public Optional<Refill> findRefill(int version) {
     return database.queryFirst(
         "SELECT value, (SELECT value FROM _syncline_meta WHERE name = ?) FROM _syncline_meta WHERE name = ?",
-        row -> new Refill(decodeVector(row.getBytes(0)), row.getLong(1)),
+        row -> decodeRefill(new ByteReader(row.getBytes(0)), row.getLong(1)),
         formatName(version, REFILL_REQUEST_COUNT),
-        formatName(version, REFILL_VECTOR));
+        formatName(version, REFILL));
   }
 
-  private static VersionVector decodeVector(byte[] encoded) {
+  private static Refill decodeRefill(ByteReader reader, long requestCount) {
+    Map<Integer, Long> clocks = new TreeMap<>();
+    for (long count = reader.readVarint(); count > 0; count--) {
+      clocks.put(reader.readInt("siteId"), reader.readVarint());
+    }
     VersionVector vector = new VersionVector();
-    for (ByteReader reader = new ByteReader(encoded); reader.getRemaining() > 1; ) {
+    while (reader.hasRemaining()) {
       vector.setOffset(reader.readVarint(), reader.readVarint());
     }
-    return vector;
+    return new Refill(vector, clocks, requestCount);
   }
 
   /** Does nothing if another refill was requested since {@code refill}. Needs a transaction. */
   public void finishRefill(int version, Refill refill) {
     if (metadata.getLong(formatName(version, REFILL_REQUEST_COUNT)) == refill.requestCount()) {
-      deleteValues(formatName(version, REFILL_VECTOR));
+      deleteValues(formatName(version, REFILL));
     }
   }
 

@@ -13,6 +13,8 @@ import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.batch.StagingLock;
 import io.syncline.storage.log.VersionVector;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -22,6 +24,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -116,7 +119,8 @@ public final class ShadowFiles {
     Optional<Long> generation = findFileGeneration(migration);
     new LateEditQueue(database).setGeneration(migration.getVersion(), generation.orElse(0L));
     if (generation.isEmpty()) {
-      new ShadowInputs(database).requestRefill(migration.getVersion(), new VersionVector());
+      new ShadowInputs(database)
+          .requestRefill(migration.getVersion(), new VersionVector(), Map.of());
       return;
     }
     try (Database shadow = Database.openReadOnly(getFile(migration))) {
@@ -147,8 +151,15 @@ public final class ShadowFiles {
     }
   }
 
-  /** Reads the whole file again, because SQLite reports one failed read as corruption. */
+  /**
+   * Returns false if the file is intact or unreadable. SQLite reports a failed read as corruption.
+   */
   public boolean isDamaged(Migration migration) {
+    try (InputStream input = Files.newInputStream(getFile(migration))) {
+      input.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      return false;
+    }
     try (Database shadow = Database.openReadOnly(getFile(migration))) {
       shadow.executeScript("PRAGMA ignore_check_constraints = ON");
       return shadow.queryLong("SELECT 1 FROM sqlite_schema") == 0
