@@ -147,7 +147,8 @@ class CorrectionInputHistoryTest {
   private void editRows(CorrectionFleet fleet, SplittableRandom random) {
     Replica site = fleet.getReplicas().get(random.nextInt(5));
     int key = 2 + customerAuthors.size() + lineAuthors.size();
-    if (site.getSchema().getVersion() > 1) {
+    // Input clocks cannot tell the late edits of two restored copies of headquarters apart.
+    if (site.getSchema().getLatestVersion() > 1) {
       fleet.editRows(site, Text.format("UPDATE job SET note = 'note %d'", events.size()));
     } else if (random.nextBoolean()) {
       customerAuthors.put(key, site.getSiteId());
