@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
@@ -13,6 +14,7 @@ import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.planner.publish.MigrationDryRun;
 import io.syncline.planner.publish.MigrationWorkflow;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.merge.StorageExecutors;
@@ -138,8 +140,13 @@ final class CorrectionFleet implements Clock, AutoCloseable {
     }
   }
 
+  /** The notice of a correction's input clocks always passes {@code filter}. */
   void pullBatches(Replica site, Predicate<Batch> filter) {
-    site.mergeBatches(log.values().stream().filter(filter).toList(), Map.of());
+    Predicate<Batch> hasInputClocks =
+        batch ->
+            MissedWriteNotice.isNotice(batch)
+                && ShadowInputs.hasInputClocks(MissedWriteNotice.decode(batch));
+    site.mergeBatches(log.values().stream().filter(hasInputClocks.or(filter)).toList(), Map.of());
     while (site.replayBatches().hasProgress()) {
       // Each call replays a bounded part.
     }

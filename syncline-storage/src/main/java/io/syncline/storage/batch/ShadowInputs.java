@@ -157,7 +157,7 @@ public final class ShadowInputs {
         .toList();
   }
 
-  static boolean hasInputClocks(MissedWriteNotice notice) {
+  public static boolean hasInputClocks(MissedWriteNotice notice) {
     return notice.rows().stream().anyMatch(row -> row.get(0).equals(NOTICE_TABLE_ID));
   }
 
