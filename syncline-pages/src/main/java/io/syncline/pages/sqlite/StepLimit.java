@@ -64,6 +64,7 @@ public final class StepLimit extends ProgressHandler {
   private long maxStepCount;
 
   private boolean canRecurse;
+  private long lengthLimitStartCount;
   private long maxCpuNanos;
   private long usedCpuNanos;
   private long sampleTimeNanos;
@@ -115,8 +116,19 @@ public final class StepLimit extends ProgressHandler {
         CPU_NANOS_PER_STEP
             * (canRecurse && scope == Scope.TRIGGER_FIRING ? scope.baseStepCount : maxStepCount);
     stepCount = 0;
+    lengthLimitStartCount = 0;
     usedCpuNanos = 0;
     startCpuNanos = -1;
+  }
+
+  /** Limits no value's length during the first {@code stepCount} steps of the present count. */
+  public void deferLengthLimit(long stepCount) {
+    lengthLimitStartCount = stepCount;
+  }
+
+  /** Returns the steps since {@link #startCounting}, rounded down to a multiple of 1,000. */
+  public long getStepCount() {
+    return stepCount;
   }
 
   public void stopCounting() {
@@ -152,7 +164,7 @@ public final class StepLimit extends ProgressHandler {
       return 0;
     }
     stepCount += STEPS_PER_CALLBACK;
-    if (canRecurse) {
+    if (canRecurse && stepCount > lengthLimitStartCount) {
       setLengthLimit(
           (int)
               Math.min(

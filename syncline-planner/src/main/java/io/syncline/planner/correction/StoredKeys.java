@@ -8,20 +8,29 @@ import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.planner.publish.RowKeySource;
 import io.syncline.storage.capture.KeyLayout;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * The key of each row identity, kept in a shadow. A row that the first run lacked gets a hash of
  * its identity, so a restored headquarters gives it the same key again. No site assigns a key of
  * that range.
  */
-final class StoredKeys implements RowKeySource {
+final class StoredKeys {
   static final long MIN_LATE_KEY = KeyLayout.MIN_ASSIGNED_KEY / 2;
 
   private final Database shadow;
 
+  private final LongPredicate isUsedElsewhere;
+
   StoredKeys(Database shadow) {
+    this(shadow, key -> false);
+  }
+
+  /** {@code isUsedElsewhere} accepts the late keys that no new identity may get. */
+  StoredKeys(Database shadow, LongPredicate isUsedElsewhere) {
     this.shadow = shadow;
+    this.isUsedElsewhere = isUsedElsewhere;
   }
 
   /** Creates the table, with the keys of the first run. Needs a transaction. */
@@ -36,15 +45,61 @@ final class StoredKeys implements RowKeySource {
     }
   }
 
-  @Override
-  public OptionalLong findKey(Database run, String tableName, long identity) {
-    return OptionalLong.of(
-        shadow
-            .queryFirst(
-                "SELECT key FROM _syncline_assigned_key WHERE identity = ?",
-                row -> row.getLong(0),
-                identity)
-            .orElseGet(() -> assignKey(run, tableName, identity)));
+  /** Call before each execution of the file. A shadow of release 0.4.0 lacks these tables. */
+  void startExecution() {
+    shadow.executeScript(
+        """
+        CREATE TABLE IF NOT EXISTS _syncline_first_identity(identity INTEGER PRIMARY KEY, legacy_identity TEXT NOT NULL);
+        CREATE TEMP TABLE IF NOT EXISTS _syncline_used_identity(identity INTEGER PRIMARY KEY);
+        DELETE FROM temp._syncline_used_identity""");
+  }
+
+  /** Returns the {@code legacyIdentity} of the first call with {@code identity}. */
+  String findFirstIdentity(long identity, String legacyIdentity) {
+    shadow.execute(
+        "INSERT OR IGNORE INTO _syncline_first_identity VALUES (?, ?)", identity, legacyIdentity);
+    return shadow
+        .queryFirst(
+            "SELECT legacy_identity FROM _syncline_first_identity WHERE identity = ?",
+            row -> row.getString(0),
+            identity)
+        .orElseThrow();
+  }
+
+  /**
+   * Returns the key for a row that {@code run} is inserting. If a late edit has given its stored
+   * key to another row, it gets a new one, as in plain SQLite.
+   */
+  long findKey(Database run, String tableName, long identity) {
+    boolean isFirstUse =
+        shadow.execute("INSERT OR IGNORE INTO temp._syncline_used_identity VALUES (?)", identity)
+            > 0;
+    return readKey(identity)
+        .filter(key -> !isFirstUse || !containsKey(run, tableName, key))
+        .orElseGet(() -> assignKey(run, tableName, identity));
+  }
+
+  Optional<Long> readKey(long identity) {
+    return shadow.queryFirst(
+        "SELECT key FROM _syncline_assigned_key WHERE identity = ?",
+        row -> row.getLong(0),
+        identity);
+  }
+
+  void storeComputedKey(String tableName, long identity, long key) {
+    storeKey(identity, key);
+    storeKey(RowKeySource.computeOwnerIdentity(tableName, key), identity);
+  }
+
+  /** Returns whether the computed {@code key} has belonged to another row than {@code identity}. */
+  boolean hasOtherOwner(String tableName, long key, long identity) {
+    return readKey(RowKeySource.computeOwnerIdentity(tableName, key)).orElse(identity) != identity;
+  }
+
+  static boolean containsKey(Database database, String tableName, long key) {
+    return database.queryLong(
+            "SELECT 1 FROM " + quoteIdentifier(tableName) + " WHERE _rowid_ = ?", key)
+        != 0;
   }
 
   static boolean isLateKey(Value value) {
@@ -64,11 +119,12 @@ final class StoredKeys implements RowKeySource {
     }
   }
 
-  private long assignKey(Database run, String tableName, long identity) {
+  /** Gives {@code identity} a late key. */
+  long assignKey(Database run, String tableName, long identity) {
     for (long probe = identity; ; probe++) {
       long key = MIN_LATE_KEY + Math.floorMod(probe, MIN_LATE_KEY);
-      if (run.queryLong("SELECT 1 FROM " + quoteIdentifier(tableName) + " WHERE _rowid_ = ?", key)
-              == 0
+      if (!containsKey(run, tableName, key)
+          && !isUsedElsewhere.test(key)
           && shadow.execute("INSERT OR IGNORE INTO _syncline_late_key VALUES (?)", key) > 0) {
         storeKey(identity, key);
         return key;

@@ -27,11 +27,24 @@ record InsertStatement(
   record Branch(
       List<List<Token>> results,
       List<Token> from,
+      List<Token> where,
       List<List<Token>> groupTerms,
       boolean isDistinct,
       boolean isValues) {
     boolean hasWildcard() {
       return results.stream().anyMatch(result -> result.get(result.size() - 1).matches("*"));
+    }
+
+    /** Returns each source with its join constraint, and with the type of the following join. */
+    List<List<Token>> listFromTerms() {
+      List<List<Token>> terms = new ArrayList<>();
+      for (TokenCursor cursor = new TokenCursor(from); cursor.hasNext(); ) {
+        terms.add(cursor.readUntil(",", "JOIN"));
+        if (cursor.hasNext()) {
+          cursor.readToken();
+        }
+      }
+      return terms;
     }
 
     Token getLastResultToken() {
@@ -95,7 +108,7 @@ record InsertStatement(
             parseSelect(new TokenCursor(cursor.readUntil("UNION", "EXCEPT", "INTERSECT"))));
       }
       for (; cursor.isAt("("); cursor.skipIfAt(",")) {
-        branches.add(new Branch(cursor.readList(), List.of(), List.of(), false, true));
+        branches.add(new Branch(cursor.readList(), List.of(), List.of(), List.of(), false, true));
       }
     }
     return branches;
@@ -106,10 +119,12 @@ record InsertStatement(
     cursor.skipIfAt("ALL");
     List<List<Token>> results = readClauseItems(cursor);
     List<Token> from = cursor.skipIfAt("FROM") ? cursor.readUntil(CLAUSES) : List.of();
+    List<Token> where = cursor.skipIfAt("WHERE") ? cursor.readUntil(CLAUSES) : List.of();
     cursor.readUntil("GROUP");
     return new Branch(
         results,
         from,
+        where,
         cursor.skipIfAt("GROUP", "BY") ? readClauseItems(cursor) : List.of(),
         isDistinct,
         false);

@@ -8,19 +8,23 @@ import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
 import io.syncline.storage.schema.SchemaObject;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * The UNIQUE indexes of a {@link PlainScriptRun} that are plain because merges have left
- * duplicates. They are declared unique during INSERT statements, so that SQLite checks the new
- * rows. An UPDATE would also reject or replace the existing duplicates, and a REPLACE that rewrites
- * one would delete the others. Those statements run unchecked, and must not add duplicates.
+ * duplicates. They are declared unique during INSERT statements and upserts, so that SQLite checks
+ * the new rows, and for good once the file has resolved the duplicates. An UPDATE would also reject
+ * or replace the existing duplicates, and a REPLACE that rewrites one would delete the others.
+ * Those statements run unchecked, and must not add duplicates.
  */
 final class ViolatedIndexes {
   private final Database database;
@@ -30,6 +34,9 @@ final class ViolatedIndexes {
 
   /** The results of {@link #countDuplicates} before the unchecked statements, by index name. */
   private final Map<String, Long> duplicateCounts = new LinkedHashMap<>();
+
+  /** By index name, the values of a group of duplicates, so that no scan has to find one. */
+  private final Map<String, List<Value>> knownDuplicates = new HashMap<>();
 
   /** {@code schemaEditor} runs its argument with a writable sqlite_schema. */
   ViolatedIndexes(Database database, Consumer<Runnable> schemaEditor) {
@@ -41,32 +48,48 @@ final class ViolatedIndexes {
     indexNames.add(name);
   }
 
+  boolean containsIndex(String name) {
+    return indexNames.stream().anyMatch(indexName -> SqlText.isSameName(indexName, name));
+  }
+
   /** Call before {@code statement} runs. */
   void prepareStatement(SqlStatement statement) {
+    if (isUnique && !isInsert(statement)) {
+      isUnique = false;
+      declareIndexes(indexNames, false);
+    }
     if (!isUnique) {
       // The previous statement may have dropped an index whose name this one reuses.
       indexNames.removeIf(name -> SchemaObject.find(database, "index", name).isEmpty());
-    }
-    if (!indexNames.isEmpty() && isInsert(statement) != isUnique) {
-      toggleUniqueness();
+      knownDuplicates.keySet().retainAll(indexNames);
+      List<String> resolvedNames = indexNames.stream().filter(name -> !hasDuplicate(name)).toList();
+      indexNames.removeAll(resolvedNames);
+      resolvedNames.forEach(duplicateCounts::remove);
+      declareIndexes(resolvedNames, true);
+      if (isInsert(statement)) {
+        isUnique = true;
+        declareIndexes(indexNames, true);
+      }
     }
 
     if (statement.getKind().isDefinition() || statement.containsSequence("DELETE", "FROM")) {
       checkDuplicateCounts();
-    } else if (canRewriteRows(statement)) {
+    } else if (!isUnique && canRewriteRows(statement)) {
       indexNames.forEach(name -> duplicateCounts.computeIfAbsent(name, this::countDuplicates));
     }
   }
 
-  private void toggleUniqueness() {
-    isUnique = !isUnique;
+  private void declareIndexes(List<String> names, boolean areUnique) {
+    if (names.isEmpty()) {
+      return;
+    }
     schemaEditor.accept(
         () ->
-            indexNames.forEach(
+            names.forEach(
                 name ->
                     database.execute(
                         "UPDATE sqlite_schema SET sql = ? || substr(sql, instr(sql, 'INDEX')) WHERE type = 'index' AND name = ? COLLATE NOCASE",
-                        isUnique ? "CREATE UNIQUE " : "CREATE ",
+                        areUnique ? "CREATE UNIQUE " : "CREATE ",
                         name)));
   }
 
@@ -87,17 +110,34 @@ final class ViolatedIndexes {
   /** Returns how many rows must leave the index {@code name} to make it unique. */
   private long countDuplicates(String name) {
     return database.queryLong(
-        "SELECT coalesce(sum(_syncline_excess), 0) FROM (" + formatGroupQuery(name) + ")");
+        "SELECT coalesce(sum(_syncline_excess), 0) FROM (" + formatGroupQuery(name, false) + ")");
   }
 
   List<List<Value>> listDuplicateValues(String name) {
-    return database.queryList(
-        formatGroupQuery(name),
-        row -> IntStream.range(1, row.getColumnCount()).mapToObj(row::getValue).toList());
+    return database.queryList(formatGroupQuery(name, false), ViolatedIndexes::readTerms);
   }
 
-  /** Selects the number of excess rows and the terms of each group of duplicates. */
-  private String formatGroupQuery(String name) {
+  private boolean hasDuplicate(String name) {
+    List<Value> known = knownDuplicates.get(name);
+    if (known != null && database.queryLong(formatGroupQuery(name, true), known.toArray()) > 0) {
+      return true;
+    }
+    Optional<List<Value>> values =
+        database.queryFirst(formatGroupQuery(name, false), ViolatedIndexes::readTerms);
+    values.ifPresent(terms -> knownDuplicates.put(name, terms));
+    return values.isPresent();
+  }
+
+  private static List<Value> readTerms(Statement row) {
+    return IntStream.range(1, row.getColumnCount()).mapToObj(row::getValue).toList();
+  }
+
+  /**
+   * Selects the number of excess rows and the terms of each group of duplicates, or if {@code
+   * hasParameters} of the group whose terms are bound.
+   */
+  private String formatGroupQuery(String name, boolean hasParameters) {
+    String condition = hasParameters ? " = ?" : " NOTNULL";
     SchemaObject index = SchemaObject.find(database, "index", name).orElseThrow();
     IndexDefinition definition = IndexDefinition.parse(index.parseSql());
     List<String> terms =
@@ -110,19 +150,19 @@ final class ViolatedIndexes {
                     SqlText.quoteIdentifier(row.getString(1))),
             name);
     return Text.format(
-        "SELECT count(*) - 1 AS _syncline_excess, %4$s FROM %s WHERE (%s) AND %s NOTNULL GROUP BY %4$s HAVING count(*) > 1",
+        "SELECT count(*) - 1 AS _syncline_excess, %4$s FROM %s WHERE (%s) AND %s GROUP BY %4$s HAVING count(*) > 1",
         SqlText.quoteIdentifier(index.tableName()),
         definition.predicate().isEmpty()
             ? "1"
             : SqlText.getSource(index.sql(), definition.predicate()),
-        String.join(" NOTNULL AND ", terms),
+        String.join(condition + " AND ", terms) + condition,
         String.join(", ", terms));
   }
 
   private static boolean isInsert(SqlStatement statement) {
     return statement.getKind() == StatementKind.DATA_CHANGE
         && statement.containsSequence("INTO")
-        && !canRewriteRows(statement);
+        && !statement.containsSequence("REPLACE", "INTO");
   }
 
   private static boolean canRewriteRows(SqlStatement statement) {

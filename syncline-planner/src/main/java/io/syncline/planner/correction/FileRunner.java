@@ -1,0 +1,199 @@
+package io.syncline.planner.correction;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.migration.CorrectionRecipe;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.time.Clock;
+import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.planner.plan.MigrationPlan;
+import io.syncline.planner.publish.InvalidRows;
+import io.syncline.planner.publish.PlainScriptRun;
+import io.syncline.storage.Replica;
+import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.sqlite.Metadata;
+import io.syncline.storage.sqlite.PartitionStore;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a migration's file on a copy of its shadow. A run fails if a statement fails or does not
+ * end, if no site can store its result, or if a published key cannot keep its row.
+ */
+final class FileRunner {
+  /** In a shadow, the most SQLite instructions of one statement in the last successful run. */
+  private static final String STEP_COUNT_NAME = "run_step_count";
+
+  private static final String INVALID_ROW_COUNT_NAME = "run_invalid_row_count";
+  private static final String OVERSIZED_ROW_COUNT_NAME = "run_oversized_row_count";
+
+  /** What a run is for. */
+  enum Mode {
+    /** The shadow has no new edits. Its result is published, and sets the limits of later runs. */
+    BASELINE,
+    CHECKED,
+    /** An experiment, whose statements skip the rows that violate a constraint. */
+    IGNORE_CONFLICTS
+  }
+
+  private final Replica replica;
+  private final Migration migration;
+  private final CorrectionRecipe recipe;
+  private final MigrationPlan.DataScript script;
+  private final Clock clock;
+
+  /** {@code replica} is that of headquarters. */
+  FileRunner(Replica replica, Migration migration, CorrectionRecipe recipe) {
+    this.replica = replica;
+    this.migration = migration;
+    this.recipe = recipe;
+    clock = replica.getSchema().getClock();
+    script =
+        new MigrationPlan.DataScript(
+            recipe.sql(),
+            recipe.writtenTableIds().stream().map(migration.getCatalog()::getTable).toList(),
+            migration.getResidualEffects().tables().stream()
+                .collect(
+                    Collectors.toMap(
+                        ResidualEffects.TableUse::tableId, ResidualEffects.TableUse::columnIds)),
+            null);
+  }
+
+  /**
+   * Returns whether a run has succeeded on {@code shadowFile}, and has recorded its limits there.
+   */
+  static boolean hasBaseline(Path shadowFile) {
+    try (Database shadow = Database.openReadOnly(shadowFile)) {
+      return new Metadata(shadow).getLong(STEP_COUNT_NAME) > 0;
+    }
+  }
+
+  /** Writes {@code resultFile}. Returns why the run has failed; discard {@code shadow} then. */
+  Optional<String> runFile(Replica shadow, Path resultFile, Mode mode) {
+    Database database = shadow.getDatabase();
+    try (RowReader live = new RowReader(replica.getDatabase(), replica.getSchema().getCatalog())) {
+      StoredKeys storedKeys = new StoredKeys(database, key -> isKeyOfOtherVersion(live, key));
+      RunKeys keys = new RunKeys(database, storedKeys);
+      database.runInTransaction(storedKeys::startExecution);
+      long stepCount = executeFile(shadow, resultFile, keys, mode);
+      Map<Integer, Map<Long, Long>> renaming;
+      try (Database result = Database.open(resultFile, clock)) {
+        if (mode != Mode.IGNORE_CONFLICTS) {
+          checkResult(database, result, mode == Mode.BASELINE);
+        }
+        renaming =
+            database.callInTransaction(
+                () ->
+                    keys.chooseRenaming(
+                        result, shadow.getSchema().getCatalog(), migration.getCatalog()));
+      }
+      if (!renaming.isEmpty() && !renameKeys(shadow, resultFile, keys, renaming, mode)) {
+        database.runInTransaction(keys::keepNaturalKeys);
+      }
+      new Metadata(database).setValue(STEP_COUNT_NAME, stepCount);
+      return Optional.empty();
+    } catch (StorageException e) {
+      throw e; // The run reports the failure of a statement with another type.
+    } catch (SynclineException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Returns the most SQLite instructions of one statement. */
+  private long executeFile(Replica shadow, Path resultFile, RunKeys keys, Mode mode) {
+    Database database = shadow.getDatabase();
+    long stepCount = Math.max(recipe.stepCount(), new Metadata(database).getLong(STEP_COUNT_NAME));
+    try (PlainScriptRun run =
+        PlainScriptRun.prepareRun(shadow.getSchema(), script, migration, resultFile)) {
+      run.makeRepeatable(recipe.seed(), keys, recipe.identityVersion());
+      database.runInTransaction(() -> run.runAgain(mode == Mode.IGNORE_CONFLICTS, stepCount));
+      return run.getMaxStepCount();
+    }
+  }
+
+  /** Replaces {@code resultFile} by the result under stored keys, if that is equivalent. */
+  private boolean renameKeys(
+      Replica shadow,
+      Path resultFile,
+      RunKeys keys,
+      Map<Integer, Map<Long, Long>> renaming,
+      Mode mode) {
+    Path renamedFile = resultFile.resolveSibling("renamed-" + resultFile.getFileName());
+    try {
+      executeFile(shadow, renamedFile, keys, mode);
+      try (Database natural = Database.open(resultFile, clock);
+          Database database = Database.open(renamedFile, clock);
+          RowReader rows = new RowReader(database, migration.getCatalog())) {
+        RenamedResult renamed = new RenamedResult(migration, recipe, natural, rows, renaming);
+        if (!renamed.repairReferences()
+            || !(renamed.hasReference() || keys.renamesAssignedKeys())) {
+          return false;
+        }
+      }
+      DatabaseFiles.deleteDatabase(resultFile);
+      ShadowRun.copyFile(renamedFile, resultFile);
+      return true;
+    } catch (SynclineException e) {
+      if (e instanceof StorageException error && !error.isStatementError()) {
+        throw e;
+      }
+      return false;
+    } finally {
+      DatabaseFiles.deleteDatabase(renamedFile);
+    }
+  }
+
+  /**
+   * A row can have outgrown one edit before the migration, and release 0.4.0 has sent corrections
+   * with invalid rows. So a result may have as many of each as its baseline.
+   */
+  private void checkResult(Database shadow, Database result, boolean isBaseline) {
+    Set<String> partitionNames = Set.copyOf(new PartitionStore(replica.getDatabase()).listNames());
+    InvalidRows invalidRows = new InvalidRows(result);
+    InvalidRows oversizedRows = new InvalidRows(result);
+    script
+        .writtenTables()
+        .forEach(
+            table -> {
+              invalidRows.addInvalidKeys(table);
+              invalidRows.addUnknownPartitions(table, partitionNames);
+              oversizedRows.addOversizedRows(table);
+            });
+    boolean isCorrected =
+        new LateEditQueue(shadow).findGeneration(migration.getVersion()).orElse(0L) > 0;
+    checkCount(shadow, INVALID_ROW_COUNT_NAME, invalidRows, isBaseline && isCorrected);
+    checkCount(shadow, OVERSIZED_ROW_COUNT_NAME, oversizedRows, isBaseline);
+  }
+
+  private static void checkCount(Database shadow, String name, InvalidRows rows, boolean canRise) {
+    Metadata metadata = new Metadata(shadow);
+    if (!canRise && rows.getCount() > metadata.getLong(name)) {
+      throw new SynclineException(rows.describeFirstRow().orElseThrow());
+    }
+    metadata.setValue(name, rows.getCount());
+  }
+
+  /** A shadow has no row of a later version, and can still lack one of an earlier version. */
+  private boolean isKeyOfOtherVersion(RowReader live, long key) {
+    RowKey rowKey = RowKey.ofFirstComponent(Value.ofInteger(key));
+    return script.writtenTables().stream()
+        .map(table -> live.readClock(new RowId(table.getId(), rowKey)).insertTime())
+        .anyMatch(this::isOfOtherVersion);
+  }
+
+  private boolean isOfOtherVersion(@Nullable Timestamp time) {
+    return time != null
+        && time.siteId() > Migration.MIN_RESERVED_SITE_ID
+        && time.siteId() < Migration.RESIDUAL_SITE_ID
+        && time.siteId() != migration.getCorrectionSiteId();
+  }
+}

@@ -1,0 +1,208 @@
+package io.syncline.planner.correction;
+
+import static io.syncline.core.sql.SqlText.foldCase;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.SynclineException;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.planner.publish.RowKeySource;
+import io.syncline.storage.schema.TableInfo;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The keys of one run of a file. A published key keeps its row, and the result equals that of plain
+ * SQLite up to a renaming of keys.
+ *
+ * <p>Most rows simply get their {@linkplain StoredKeys stored key}. That could change the result if
+ * the file computes the key from other rows, or reads the order of the keys. In the first execution
+ * such a row therefore gets its <em>natural key</em>, with which the file behaves as in plain
+ * SQLite. If that is not its stored key, a second execution uses the stored one, and {@link
+ * RenamedResult} compares the two.
+ */
+final class RunKeys implements RowKeySource {
+  private final Database shadow;
+  private final StoredKeys storedKeys;
+
+  /** By the case-folded name that the table has at present. */
+  private final Map<String, TableKeys> keysByTableName = new HashMap<>();
+
+  /** The keys of the second execution, by identity. It is empty during the first. */
+  private final Map<Long, Long> renamedKeys = new HashMap<>();
+
+  private static final class TableKeys {
+    /** The name of the table when the file inserted its rows. */
+    final String tableName;
+
+    final Map<Long, NaturalKey> keysByIdentity = new LinkedHashMap<>();
+    final Map<Long, Long> identitiesByKey = new HashMap<>();
+    boolean isOrdered;
+    long lastAssignedKey = Long.MIN_VALUE;
+
+    TableKeys(String tableName) {
+      this.tableName = tableName;
+    }
+
+    void addKey(long identity, NaturalKey key) {
+      if (!keysByIdentity.containsKey(identity)
+          && identitiesByKey.putIfAbsent(key.value, identity) == null) {
+        keysByIdentity.put(identity, key);
+      }
+    }
+  }
+
+  private record NaturalKey(long value, boolean isComputed) {}
+
+  /** {@code shadow} has the rows on which the file runs. Each method needs a transaction on it. */
+  RunKeys(Database shadow, StoredKeys storedKeys) {
+    this.shadow = shadow;
+    this.storedKeys = storedKeys;
+  }
+
+  @Override
+  public void renameTable(String oldName, String newName) {
+    TableKeys keys = renamedKeys.isEmpty() ? keysByTableName.remove(foldCase(oldName)) : null;
+    if (keys != null) {
+      keysByTableName.put(foldCase(newName), keys);
+    }
+  }
+
+  @Override
+  public void requireKeyOrder(String tableName) {
+    if (renamedKeys.isEmpty()) {
+      getKeys(tableName).isOrdered = true;
+    }
+  }
+
+  @Override
+  public String findFirstIdentity(long identity, String legacyIdentity) {
+    return storedKeys.findFirstIdentity(identity, legacyIdentity);
+  }
+
+  @Override
+  public OptionalLong findKey(Database run, String tableName, long identity) {
+    long storedKey = storedKeys.findKey(run, tableName, identity);
+    TableKeys keys = keysByTableName.get(foldCase(tableName));
+    if (!renamedKeys.isEmpty() || keys == null || !keys.isOrdered) {
+      return OptionalLong.of(storedKey);
+    }
+    NaturalKey key = keys.keysByIdentity.get(identity);
+    if (key == null) {
+      long maxKey = run.queryLong("SELECT max(_rowid_) FROM " + quoteIdentifier(tableName));
+      keys.lastAssignedKey = Math.max(storedKey, Math.max(maxKey, keys.lastAssignedKey) + 1);
+      key = new NaturalKey(keys.lastAssignedKey, false);
+      keys.addKey(identity, key);
+    }
+    return OptionalLong.of(key.value);
+  }
+
+  @Override
+  public long chooseKey(String tableName, long identity, long computedKey) {
+    if (renamedKeys.isEmpty()) {
+      getKeys(tableName).addKey(identity, new NaturalKey(computedKey, true));
+    }
+    return renamedKeys.getOrDefault(identity, computedKey);
+  }
+
+  /**
+   * Ends the first execution, which has left {@code result}. Returns, by table id and natural key,
+   * the stored keys that differ. If there are any, the next execution uses them.
+   */
+  Map<Integer, Map<Long, Long>> chooseRenaming(Database result, Catalog previous, Catalog catalog) {
+    Map<Integer, Map<Long, Long>> renaming = new HashMap<>();
+    keysByTableName.keySet().removeIf(name -> catalog.findLiveTable(name).isEmpty());
+    keysByTableName.forEach(
+        (name, keys) -> {
+          Table table = catalog.findLiveTable(name).orElseThrow();
+          boolean hasPreviousRows =
+              previous.findLiveTable(name).isPresent()
+                  && TableInfo.readTable(shadow, name).hasRowidAlias();
+          // A key that the table had before the file names that row, whatever its other values.
+          keys.keysByIdentity
+              .values()
+              .removeIf(
+                  key ->
+                      !StoredKeys.containsKey(result, name, key.value)
+                          || (key.isComputed
+                              && hasPreviousRows
+                              && StoredKeys.containsKey(shadow, name, key.value)));
+          keys.identitiesByKey.values().retainAll(keys.keysByIdentity.keySet());
+          keys.keysByIdentity.forEach(
+              (identity, key) -> {
+                long storedKey =
+                    key.isComputed
+                        ? chooseStoredKey(result, name, keys, identity, key.value)
+                        : storedKeys.readKey(identity).orElseThrow();
+                if (storedKey != key.value) {
+                  renamedKeys.put(identity, storedKey);
+                  renaming
+                      .computeIfAbsent(table.getId(), id -> new HashMap<>())
+                      .put(key.value, storedKey);
+                }
+              });
+        });
+    storedKeys.startExecution();
+    return renaming;
+  }
+
+  /**
+   * Returns the key that a row with a computed key has had, and otherwise one that none has had.
+   */
+  private long chooseStoredKey(
+      Database result, String tableName, TableKeys keys, long identity, long naturalKey) {
+    Optional<Long> publishedKey =
+        storedKeys
+            .readKey(identity)
+            .filter(
+                key ->
+                    keys.identitiesByKey.containsKey(key)
+                        || !StoredKeys.containsKey(result, tableName, key));
+    if (publishedKey.isPresent()) {
+      return publishedKey.get();
+    }
+    // A site can assign any greater key.
+    long key =
+        naturalKey < StoredKeys.MIN_LATE_KEY
+                && !storedKeys.hasOtherOwner(keys.tableName, naturalKey, identity)
+            ? naturalKey
+            : storedKeys.assignKey(result, tableName, identity);
+    storedKeys.storeComputedKey(keys.tableName, identity, key);
+    return key;
+  }
+
+  /** Returns whether a row that {@link #chooseRenaming} renames has a key that SQLite assigns. */
+  boolean renamesAssignedKeys() {
+    return keysByTableName.values().stream()
+        .flatMap(keys -> keys.keysByIdentity.entrySet().stream())
+        .anyMatch(entry -> !entry.getValue().isComputed && renamedKeys.containsKey(entry.getKey()));
+  }
+
+  /** Stores the keys of the first execution. Throws if that gives a published key another row. */
+  void keepNaturalKeys() {
+    keysByTableName.forEach(
+        (name, keys) ->
+            keys.keysByIdentity.forEach(
+                (identity, key) -> {
+                  if (!renamedKeys.containsKey(identity)) {
+                    return;
+                  } else if (!key.isComputed
+                      || storedKeys.hasOtherOwner(keys.tableName, key.value, identity)) {
+                    throw new SynclineException(
+                        Text.format(
+                            "the result depends on the key %d in table %s, which its row cannot get",
+                            key.value, name));
+                  }
+                  storedKeys.storeComputedKey(keys.tableName, identity, key.value);
+                }));
+  }
+
+  private TableKeys getKeys(String tableName) {
+    return keysByTableName.computeIfAbsent(foldCase(tableName), TableKeys::new);
+  }
+}

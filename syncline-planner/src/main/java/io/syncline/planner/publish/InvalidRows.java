@@ -1,0 +1,124 @@
+package io.syncline.planner.publish;
+
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
+
+import io.syncline.core.partition.Partitions;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.capture.Capture;
+import io.syncline.storage.schema.TableInfo;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the rows of a file's result that plain SQLite accepts, and that no site can store. */
+public final class InvalidRows {
+  private final Database result;
+  private long count;
+  private @Nullable String firstDescription;
+
+  public InvalidRows(Database result) {
+    this.result = result;
+  }
+
+  public long getCount() {
+    return count;
+  }
+
+  public Optional<String> describeFirstRow() {
+    return Optional.ofNullable(firstDescription);
+  }
+
+  /** A key can have NULL, and the index of a UNIQUE key is plain if it is violated. */
+  public void addInvalidKeys(Table table) {
+    if (TableInfo.readTable(result, table.getName()).hasRowidAlias()) {
+      return;
+    }
+    List<String> terms =
+        table.getKeyColumns().stream()
+            .map(key -> quoteIdentifier(key.name()) + " COLLATE " + key.keyCollation())
+            .toList();
+    result.forEachRow(
+        Text.format(
+            "SELECT count(*), %3$s IS NULL, %2$s FROM %1$s GROUP BY %2$s HAVING count(*) > 1 OR %3$s IS NULL",
+            quoteIdentifier(table.getName()),
+            String.join(", ", terms),
+            String.join(" IS NULL OR ", terms)),
+        row ->
+            addRows(
+                row.getLong(0),
+                row.getBoolean(1)
+                    ? "NULL in a key column of " + table.getName()
+                    : Text.format(
+                        "%d rows with the duplicate key %s in table %s",
+                        row.getLong(0), formatValues(row, 2), table.getName())));
+  }
+
+  public void addUnknownPartitions(Table table, Set<String> partitionNames) {
+    Column column = table.getPartitionColumn();
+    if (column == null) {
+      return;
+    }
+    result.forEachRow(
+        Text.format(
+            "SELECT count(*), %1$s FROM %2$s WHERE %1$s NOTNULL GROUP BY %1$s COLLATE BINARY",
+            quoteIdentifier(column.name()), quoteIdentifier(table.getName())),
+        row -> {
+          if (!partitionNames.contains(Partitions.formatName(row.getValue(1)))) {
+            addRows(
+                row.getLong(0),
+                Text.format(
+                    "a row of the unknown partition %s in table %s",
+                    row.getValue(1), table.getName()));
+          }
+        });
+  }
+
+  /** Adds the rows that one edit cannot write. It reads only the lengths of their values. */
+  public void addOversizedRows(Table table) {
+    List<String> lengths =
+        table.getLiveColumns().stream()
+            .map(
+                column ->
+                    Text.format(
+                        "coalesce(octet_length(%s), 0) + %d",
+                        quoteIdentifier(column.name()), Long.BYTES))
+            .toList();
+    addRows(
+        result.queryLong(
+            Text.format(
+                "SELECT count(*) FROM %s WHERE %s > %d",
+                quoteIdentifier(table.getName()), formatSum(lengths), Capture.MAX_EDIT_BYTES)),
+        Text.format(
+            "more than %d bytes in one row of %s", Capture.MAX_EDIT_BYTES, table.getName()));
+  }
+
+  /** A balanced tree stays within SQLite's limit on the depth of an expression. */
+  private static String formatSum(List<String> terms) {
+    int middle = terms.size() / 2;
+    return middle == 0
+        ? terms.get(0)
+        : Text.format(
+            "(%s + %s)",
+            formatSum(terms.subList(0, middle)), formatSum(terms.subList(middle, terms.size())));
+  }
+
+  private static String formatValues(Statement row, int firstIndex) {
+    return IntStream.range(firstIndex, row.getColumnCount())
+        .mapToObj(index -> row.getValue(index).toString())
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  private void addRows(long rowCount, String description) {
+    count += rowCount;
+    if (rowCount > 0 && firstDescription == null) {
+      firstDescription = "the file leaves " + description;
+    }
+  }
+}
