@@ -91,12 +91,24 @@ class DataStatementTest extends TwoSiteTest {
     migrateBothSites(
         """
         CREATE TABLE tag(id INTEGER PRIMARY KEY, a TEXT);
-        INSERT INTO tag VALUES (0, 'z'), (1, 'x'), (2, 'x'), (3, 'a'), (4, 'b');
+        INSERT INTO tag VALUES (0, 'z'), (1, 'x'), (2, 'x'), (3, 'a'), (4, 'b'), (5, 'x');
         CREATE UNIQUE INDEX tag_a ON tag(lower(a) COLLATE NOCASE DESC) WHERE tag.id > 0""");
     assertThatThrownBy(() -> migrateBothSites(sql)).hasMessageContaining("UNIQUE index tag_a");
     migrateBothSites("UPDATE tag SET a = 'x' WHERE id = 0; UPDATE tag SET a = NULL WHERE id > 2");
     assertThat(device.queryRows("SELECT a FROM tag ORDER BY id"))
-        .containsExactly("'x'", "'x'", "'x'", "NULL", "NULL");
+        .containsExactly("'x'", "'x'", "'x'", "NULL", "NULL", "NULL");
+  }
+
+  @Test
+  void enforcesIndexOnceTheFileHasResolvedItsDuplicates() {
+    migrateBothSites(
+        """
+        CREATE TABLE tag(id INTEGER PRIMARY KEY, a TEXT);
+        INSERT INTO tag VALUES (1, 'x'), (2, 'x'), (3, 'a'), (4, 'b');
+        CREATE UNIQUE INDEX tag_a ON tag(a)""");
+    migrateBothSites(
+        "DELETE FROM tag WHERE id = 1; UPDATE OR REPLACE tag SET a = 'a' WHERE id = 4");
+    assertThat(device.queryRows("SELECT id FROM tag ORDER BY id")).containsExactly("2", "4");
   }
 
   @Test

@@ -1,0 +1,13 @@
+# A late INSERT with an assigned key removed the row of the file
+
+**Found by** an independent, model-run test of earlier tests' leads.
+
+**Symptom.** The file's `INSERT OR IGNORE` skipped its row, and the jobs that referred to it got NULL.
+
+**Cause.** The row got its stored key although a late row had it.
+
+**Fix.** The file's row gets a new key, as in plain SQLite. Failing the run instead would merge the two rows into one.
+
+**Cost.** The key changes its row, which no outcome avoids for both authors.
+
+**Tests.** `corrections/late_explicit_key_removes_migrated_row.py`, `PublishedKeyTest`.
