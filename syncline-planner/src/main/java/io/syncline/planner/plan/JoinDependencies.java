@@ -160,7 +160,7 @@ final class JoinDependencies {
     return IntStream.range(0, sources.size())
         .filter(
             index ->
-                tokenIndex > 1 && tokens.get(tokenIndex - 1).matches(".")
+                (tokenIndex > 1 && tokens.get(tokenIndex - 1).matches("."))
                     ? isSameName(sources.get(index).alias(), tokens.get(tokenIndex - 2).getName())
                     : sources
                         .get(index)
