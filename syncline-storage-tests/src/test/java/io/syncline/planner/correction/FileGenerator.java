@@ -128,7 +128,7 @@ final class FileGenerator {
                 "(SELECT id FROM {table} WHERE name = job.{column})",
                 "{table}.id FROM {table} WHERE name = job.{column}");
     addSql(
-        ("CREATE TABLE {table}(id INTEGER PRIMARY KEY, name TEXT COLLATE %s UNIQUE); %s; ALTER TABLE job ADD {table}_id INT %s; UPDATE job SET {table}_id = %s")
+        "CREATE TABLE {table}(id INTEGER PRIMARY KEY, name TEXT COLLATE %s UNIQUE); %s; ALTER TABLE job ADD {table}_id INT %s; UPDATE job SET {table}_id = %s"
             .formatted(collation, insertSql, isDeclared ? "REFERENCES {table}" : "", updateSql)
             .replace("{table}", name)
             .replace("{term}", term)
@@ -255,9 +255,9 @@ final class FileGenerator {
     lastFileIndexes.put(column, files.size() - 1);
   }
 
-  private void addSql(String format, Object... arguments) {
+  private void addSql(String template, String... values) {
     int index = files.size() - 1;
-    files.set(index, files.get(index) + format.formatted(arguments) + ";\n");
+    files.set(index, files.get(index) + template.formatted((Object[]) values) + ";\n");
   }
 
   private String chooseText(String... texts) {
