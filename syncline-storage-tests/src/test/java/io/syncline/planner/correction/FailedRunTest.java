@@ -3,6 +3,7 @@ package io.syncline.planner.correction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.merge.WriterMode;
@@ -61,12 +62,13 @@ class FailedRunTest {
   @ValueSource(strings = {"''", "path || 'x'"})
   void listsEditOnWhichViewNeverEnds(String pathSql) {
     assertOnlyEditFails(
-        """
+        Text.format(
+            """
         CREATE VIEW step AS WITH RECURSIVE chain(size, remainder, path) AS (
           SELECT size, size, '' FROM job UNION ALL SELECT size, remainder - 1, %s FROM chain WHERE remainder != 0)
         SELECT * FROM chain;
-        CREATE TABLE copy(size INT PRIMARY KEY); INSERT INTO copy SELECT size FROM step WHERE remainder = 0 AND path NOTNULL"""
-            .formatted(pathSql),
+        CREATE TABLE copy(size INT PRIMARY KEY); INSERT INTO copy SELECT size FROM step WHERE remainder = 0 AND path NOTNULL""",
+            pathSql),
         "-1");
   }
 

@@ -1,8 +1,10 @@
 package io.syncline.planner.correction;
 
+import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -98,7 +100,7 @@ final class FileGenerator {
         "%s INTO customer(name, code) VALUES ('house', 'house'); ALTER TABLE job ADD %s INT %s; UPDATE job SET %2$s = %s WHERE customer_id IS NULL",
         chooseText("INSERT", "INSERT OR IGNORE"), name, "REFERENCES customer", key);
     valueQueries.add(
-        "SELECT job.id, code FROM job JOIN customer ON customer.id = %s".formatted(name));
+        Text.format("SELECT job.id, code FROM job JOIN customer ON customer.id = %s", name));
     keyQueries.add("SELECT id, code FROM customer WHERE code = 'house'");
   }
 
@@ -128,16 +130,18 @@ final class FileGenerator {
                 "(SELECT id FROM {table} WHERE name = job.{column})",
                 "{table}.id FROM {table} WHERE name = job.{column}");
     addSql(
-        "CREATE TABLE {table}(id INTEGER PRIMARY KEY, name TEXT COLLATE %s UNIQUE); %s; ALTER TABLE job ADD {table}_id INT %s; UPDATE job SET {table}_id = %s"
-            .formatted(collation, insertSql, isDeclared ? "REFERENCES {table}" : "", updateSql)
+        Text.format(
+                "CREATE TABLE {table}(id INTEGER PRIMARY KEY, name TEXT COLLATE %s UNIQUE); %s; ALTER TABLE job ADD {table}_id INT %s; UPDATE job SET {table}_id = %s",
+                collation, insertSql, isDeclared ? "REFERENCES {table}" : "", updateSql)
             .replace("{table}", name)
             .replace("{term}", term)
             .replace("{column}", column));
     String value = collation.equals("NOCASE") ? "lower(name)" : "name";
     valueQueries.add(
-        "SELECT job.id, iif(%1$s_id NOTNULL, coalesce(%2$s, 'dangling'), NULL) FROM job LEFT JOIN %1$s ON %1$s.id = %1$s_id"
-            .formatted(name, value));
-    keyQueries.add("SELECT id, %s FROM %s".formatted(value, name));
+        Text.format(
+            "SELECT job.id, iif(%1$s_id NOTNULL, coalesce(%2$s, 'dangling'), NULL) FROM job LEFT JOIN %1$s ON %1$s.id = %1$s_id",
+            name, value));
+    keyQueries.add(Text.format("SELECT id, %s FROM %s", value, name));
     recordInput("job." + column);
   }
 
@@ -159,11 +163,13 @@ final class FileGenerator {
       valueQueries.add("SELECT job_id, recipient FROM " + name);
     } else {
       files.add(
-          "PRAGMA foreign_keys = OFF; CREATE TABLE %1$s_moved(id INTEGER PRIMARY KEY, owner_id INT REFERENCES %1$s, recipient TEXT); INSERT INTO %1$s_moved(owner_id, recipient) SELECT id, recipient FROM %1$s; ALTER TABLE %1$s DROP recipient;\n"
-              .formatted(name));
+          Text.format(
+              "PRAGMA foreign_keys = OFF; CREATE TABLE %1$s_moved(id INTEGER PRIMARY KEY, owner_id INT REFERENCES %1$s, recipient TEXT); INSERT INTO %1$s_moved(owner_id, recipient) SELECT id, recipient FROM %1$s; ALTER TABLE %1$s DROP recipient;\n",
+              name));
       valueQueries.add(
-          "SELECT job_id, recipient FROM %1$s FULL JOIN %1$s_moved ON owner_id = %1$s.id"
-              .formatted(name));
+          Text.format(
+              "SELECT job_id, recipient FROM %1$s FULL JOIN %1$s_moved ON owner_id = %1$s.id",
+              name));
     }
   }
 
@@ -173,7 +179,7 @@ final class FileGenerator {
       addSql(
           "ALTER TABLE job ADD %s INT; UPDATE job SET %1$s = (SELECT %s FROM line WHERE job_id = job.id)",
           name, aggregate);
-      valueQueries.add("SELECT id, %s FROM job".formatted(name));
+      valueQueries.add(Text.format("SELECT id, %s FROM job", name));
     } else {
       addSql(
           "CREATE TABLE %s(id INTEGER PRIMARY KEY, job_id INT UNIQUE REFERENCES job, total INT); INSERT INTO %1$s(job_id, total) SELECT job_id, %s",
@@ -193,7 +199,7 @@ final class FileGenerator {
         ALTER TABLE job ADD %s INT; UPDATE job SET %1$s = (WITH RECURSIVE ancestor(id) AS (
           SELECT job.parent_id UNION SELECT parent_id FROM job AS other JOIN ancestor USING (id)) SELECT 100 * sum(id) FROM ancestor)""",
         name);
-    valueQueries.add("SELECT id, %s FROM job".formatted(name));
+    valueQueries.add(Text.format("SELECT id, %s FROM job", name));
     recordInput("job.parent_id");
   }
 
@@ -246,8 +252,8 @@ final class FileGenerator {
     for (String column : columns) {
       String table = column.substring(0, column.indexOf('.'));
       valueQueries.add(
-          "SELECT %s, %s FROM %s"
-              .formatted(table.equals("customer") ? "code" : "id", column, table));
+          Text.format(
+              "SELECT %s, %s FROM %s", table.equals("customer") ? "code" : "id", column, table));
     }
   }
 
@@ -257,7 +263,8 @@ final class FileGenerator {
 
   private void addSql(String template, String... values) {
     int index = files.size() - 1;
-    files.set(index, files.get(index) + template.formatted((Object[]) values) + ";\n");
+    files.set(
+        index, files.get(index) + String.format(Locale.ROOT, template, (Object[]) values) + ";\n");
   }
 
   private String chooseText(String... texts) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.util.FeatureLevel;
+import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
@@ -94,8 +95,8 @@ class GeneratedCorrectionTest {
     Arrival arrival = Arrival.values()[(int) (seed % Arrival.values().length)];
     FeatureLevel level = random.nextBoolean() ? FeatureLevel.LEVEL_4 : FeatureLevel.LEVEL_5;
     description.append(
-        "seed=%d %s %s\n%s"
-            .formatted(seed, arrival, level, String.join("--\n", generator.getFiles())));
+        Text.format(
+            "seed=%d %s %s\n%s", seed, arrival, level, String.join("--\n", generator.getFiles())));
     try (CorrectionFleet openFleet =
         new CorrectionFleet(
             directory, 4, WriterMode.SQL, FileGenerator.SCHEMA + FileGenerator.ROWS)) {

@@ -3,6 +3,7 @@ package io.syncline.planner.correction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.util.FeatureLevel;
+import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.LateEditQueue;
@@ -69,7 +70,7 @@ class PublishedKeyTest {
       })
   void computedKeyKeepsItsRow(String insertSql) {
     assertCorrected(
-        TECHNICIAN_SQL.formatted(insertSql, "", LOOKUP_SQL),
+        Text.format(TECHNICIAN_SQL, insertSql, "", LOOKUP_SQL),
         REASSIGNMENT_SQL,
         TECHNICIAN_QUERY,
         "SELECT * FROM technician");
@@ -80,7 +81,7 @@ class PublishedKeyTest {
   void repairsDeclaredReferenceThatTheFileComputesAgain(FeatureLevel level) {
     setLevel(level);
     assertCorrected(
-        TECHNICIAN_SQL.formatted(GROUP_SQL, "REFERENCES technician", RECOMPUTATION_SQL),
+        Text.format(TECHNICIAN_SQL, GROUP_SQL, "REFERENCES technician", RECOMPUTATION_SQL),
         REASSIGNMENT_SQL,
         TECHNICIAN_QUERY,
         "SELECT * FROM technician");
@@ -88,7 +89,7 @@ class PublishedKeyTest {
 
   @Test
   void listsEditThatWouldRedirectUndeclaredComputedReference() {
-    fleet.publishMigration(TECHNICIAN_SQL.formatted(GROUP_SQL, "", RECOMPUTATION_SQL));
+    fleet.publishMigration(Text.format(TECHNICIAN_SQL, GROUP_SQL, "", RECOMPUTATION_SQL));
     fleet.editRows(laptop, REASSIGNMENT_SQL + "; INSERT INTO job VALUES (5, 1, 'Finn', NULL)");
     fleet.syncAll();
     fleet.assertRows(TECHNICIAN_QUERY, "1|'Dora'", "2|'Emil'", "3|'Dora'", "4|'Emil'", "5|'Finn'");
