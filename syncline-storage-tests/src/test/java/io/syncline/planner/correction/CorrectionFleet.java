@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
@@ -13,7 +14,9 @@ import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.planner.publish.MigrationDryRun;
 import io.syncline.planner.publish.MigrationWorkflow;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.integrity.FileWarnings;
+import io.syncline.storage.log.Interval;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.migration.ResidualBlocks;
@@ -30,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +49,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   private final WriterMode writerMode;
   private long epochMillis = Clock.SYSTEM.getEpochMillis();
   private int directoryCount;
+  private BatchLog.Coverage logCoverage = BatchLog.Coverage.COMPLETE;
 
   CorrectionFleet(Path directory, int siteCount, WriterMode writerMode, String schemaSql) {
     this.directory = directory;
@@ -135,8 +140,13 @@ final class CorrectionFleet implements Clock, AutoCloseable {
     }
   }
 
+  /** The notice of a correction's input clocks always passes {@code filter}. */
   void pullBatches(Replica site, Predicate<Batch> filter) {
-    site.mergeBatches(log.values().stream().filter(filter).toList(), Map.of());
+    Predicate<Batch> hasInputClocks =
+        batch ->
+            MissedWriteNotice.isNotice(batch)
+                && ShadowInputs.hasInputClocks(MissedWriteNotice.decode(batch));
+    site.mergeBatches(log.values().stream().filter(hasInputClocks.or(filter)).toList(), Map.of());
     while (site.replayBatches().hasProgress()) {
       // Each call replays a bounded part.
     }
@@ -149,7 +159,21 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   }
 
   boolean runCorrectionStep(Runnable stopCheck) {
-    return new Corrector(getHeadquarters()).correctLateEdits(createDirectory(), stopCheck);
+    return new Corrector(getHeadquarters())
+        .correctLateEdits(this::readLog, createDirectory(), stopCheck);
+  }
+
+  /** Makes the log of headquarters lack the batches that it gets in snapshots. */
+  void setLogCoverage(BatchLog.Coverage coverage) {
+    logCoverage = coverage;
+  }
+
+  /** The replicas have no applied vectors, so this passes the whole log. */
+  private BatchLog.Coverage readLog(List<Interval> intervals, Consumer<Batch> consumer) {
+    if (logCoverage == BatchLog.Coverage.COMPLETE) {
+      log.values().forEach(consumer);
+    }
+    return logCoverage;
   }
 
   /** Migrates every site, and delivers every edit. */
@@ -164,7 +188,9 @@ final class CorrectionFleet implements Clock, AutoCloseable {
     exchangeBatches();
     correctLateEdits(() -> {});
     exchangeBatches();
-    assertThat(new Corrector(getHeadquarters()).isDue()).isFalse();
+    assertThat(new Corrector(getHeadquarters()).isDue())
+        .as("warnings=%s", listWarnings(getHeadquarters()))
+        .isFalse();
   }
 
   Path backUpHeadquarters() {
@@ -175,6 +201,10 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   }
 
   void restoreHeadquarters(Path backup) {
+    restoreHeadquarters(backup, /* isPinned= */ false);
+  }
+
+  void restoreHeadquarters(Path backup, boolean isPinned) {
     getHeadquarters().close();
     Path restored = createDirectory();
     copyFiles(backup, restored);
@@ -182,6 +212,20 @@ final class CorrectionFleet implements Clock, AutoCloseable {
         backup.resolve(ShadowFiles.DIRECTORY_NAME), restored.resolve(ShadowFiles.DIRECTORY_NAME));
     replicas.set(0, configureReplica(Replica.open(restored.resolve("data.db"), this)));
     getHeadquarters().recordRestore();
+    if (isPinned) {
+      getHeadquarters().getSchema().setPin(getHeadquarters().getSchema().getVersion());
+    }
+    migrateSite(getHeadquarters());
+  }
+
+  /** Consumes {@code snapshotFile} to replace the database of headquarters. The shadows stay. */
+  void replaceHeadquarters(Path snapshotFile) throws IOException {
+    Path file = getHeadquarters().getDatabase().getFile();
+    getHeadquarters().close();
+    DatabaseFiles.deleteDatabase(file);
+    Files.move(snapshotFile, file);
+    replicas.set(
+        0, configureReplica(Replica.createFromSnapshot(file, Migration.AUTHOR_SITE_ID, this)));
     migrateSite(getHeadquarters());
   }
 
