@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""L4, P12: a correction keeps a row that the new schema refers to, or lists the late edit that deletes it.
+"""L4, P12: a correction keeps a row that the new schema refers to.
 
 Trigger: the reference has no declared foreign key.
 """
@@ -8,9 +8,9 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_true, run_scenario
+from fleet import Fleet, check_equal, run_scenario
 from support.sync_processes import JOB_SQL
-from support.migrations import count_listed_edits, wait_for_corrections
+from support.migrations import wait_for_corrections
 
 
 def refer_to_cancelled_job(fleet: Fleet, is_control: bool) -> None:
@@ -25,10 +25,7 @@ def refer_to_cancelled_job(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_device("ana")
     wait_for_corrections(fleet, "ana")
     fleet.sync_all()
-    check_true(
-        bool(fleet.query_rows("ben", "SELECT 1 FROM job WHERE id = 1")) or count_listed_edits(fleet, "ana") > 0,
-        "the job of Ben's visit is deleted, and no edit is listed",
-    )
+    check_equal(fleet.query_rows("ben", "SELECT id FROM job WHERE id = 1"), [(1,)], "the job of Ben's visit")
 
 
 run_scenario(refer_to_cancelled_job)
