@@ -131,7 +131,16 @@ public final class RowChangeQueue {
   private void writeChanges(List<StagedChanges> sortedTables) {
     ChangeOrder order = new ChangeOrder(database, sortedTables, monitor);
     long maxLevel = order.assignLevels(schema);
-    TransientDuplicates duplicates = new TransientDuplicates(database);
+    monitor.runRowWrites(
+        sortedTables.stream().map(table -> table.getTarget().tableName()).toList(),
+        duplicates -> writeLevels(sortedTables, order, maxLevel, duplicates));
+  }
+
+  private void writeLevels(
+      List<StagedChanges> sortedTables,
+      ChangeOrder order,
+      long maxLevel,
+      TransientDuplicates duplicates) {
     for (long level = 0; level <= maxLevel; level++) {
       List<Group> groups = new ArrayList<>();
       for (int index = 0; index < sortedTables.size(); index++) {
@@ -149,7 +158,6 @@ public final class RowChangeQueue {
       groups.sort(Comparator.comparingLong(Group::rank));
       groups.forEach(group -> writeGroup(group, duplicates));
     }
-    duplicates.checkAndFinish();
   }
 
   /** Puts each table after those that its triggers read, except within a cycle. */

@@ -61,6 +61,11 @@ final class TransientDuplicates {
     return true;
   }
 
+  /** Returns whether the running statement only moves rows to or from {@link DisplacedRows}. */
+  boolean isMoving() {
+    return isMoving;
+  }
+
   /** Call after each change for which {@link #tryDeferConstraint} was called. */
   void finishChange() {
     deferredErrors.clear();

@@ -51,21 +51,22 @@ public final class TriggerFilter {
   }
 
   /**
-   * Runs {@code writes}, each for one row, in the open transaction. They fire only the capture
-   * triggers and the local ones, whose failures are listed as in a merge. Needs {@link
-   * TriggerRetry}.
+   * Runs {@code writes}, each for one row of {@code tableNames}, in the open transaction. They fire
+   * only the capture triggers and the local ones, whose failures are listed as in a merge. Needs
+   * {@link TriggerRetry}.
    */
-  public static void runCapturedWrites(Database database, List<Runnable> writes) {
+  public static void runCapturedWrites(
+      Database database, List<String> tableNames, List<Runnable> writes) {
     TriggerFilter filter =
         new TriggerFilter(database, /* hidesAutoincrement= */ false, /* keepsCapture= */ true);
     try {
       filter.hideTriggers();
       filter.monitor.runMonitored(
-          () -> {
-            TransientDuplicates duplicates = new TransientDuplicates(database);
-            writes.forEach(write -> filter.monitor.writeRow(write, duplicates));
-            duplicates.checkAndFinish();
-          });
+          () ->
+              filter.monitor.runRowWrites(
+                  tableNames,
+                  duplicates ->
+                      writes.forEach(write -> filter.monitor.writeRow(write, duplicates))));
     } finally {
       SchemaTable.reloadSchema(database);
     }
@@ -183,12 +184,21 @@ public final class TriggerFilter {
         SchemaObject.readApplicationObjects(database).stream()
             .filter(LocalTriggerSchema::isFiredBySync)
             .toList();
-    if (!triggers.isEmpty()) {
-      storeTriggers(
+    long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
+    List<SchemaObject> monitoredTriggers;
+    // The triggers must compile with the CHECK constraints of their tables.
+    database.executeScript("PRAGMA ignore_check_constraints = OFF");
+    try {
+      monitoredTriggers =
           monitor.instrumentTriggers(
               ReferenceRules.findBrokenObjects(database, triggers).isEmpty()
                   ? triggers
-                  : replaceBrokenTriggers(triggers)));
+                  : replaceBrokenTriggers(triggers));
+    } finally {
+      database.executeScript("PRAGMA ignore_check_constraints = " + ignoresChecks);
+    }
+    if (!monitoredTriggers.isEmpty()) {
+      storeTriggers(monitoredTriggers);
     }
   }
 

@@ -3,11 +3,13 @@ package io.syncline.storage.localtrigger;
 import static io.syncline.storage.localtrigger.TriggerInstrumentation.ENTER_FUNCTION;
 import static io.syncline.storage.localtrigger.TriggerInstrumentation.EXIT_FUNCTION;
 
+import io.syncline.core.schema.ValidationError;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StepLimit;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.schema.Diagnostics;
 import io.syncline.storage.schema.ObjectDependencies;
+import io.syncline.storage.schema.ReferenceRules;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.schema.TableInfo;
 import io.syncline.storage.sqlite.SqlPredicates;
@@ -15,7 +17,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,8 @@ public final class TriggerMonitor {
 
   private record MonitoredTrigger(String name, String tableName, boolean canRecurse) {}
 
+  private static final String RUNS_ACTIONS_FUNCTION = "_syncline_runs_actions";
+
   private static final TriggerFiring ALTERNATIVE_FIRING =
       new TriggerFiring("", "", TriggerFiring.ANY_ROW);
 
@@ -37,6 +43,13 @@ public final class TriggerMonitor {
   private final Map<TriggerFiring, String> skippedFirings = new HashMap<>();
   private final Runnable rollbackListener;
   private long maxStepCount;
+
+  /** The triggers that were instrumented last. */
+  private List<SchemaObject> originalTriggers = List.of();
+
+  private @Nullable LocalConstraints constraints;
+  private @Nullable RecursionGuards guards;
+  private @Nullable TransientDuplicates currentDuplicates;
 
   /** The outermost firing that has started and not ended. */
   private @Nullable TriggerFiring runningFiring;
@@ -57,6 +70,9 @@ public final class TriggerMonitor {
 
   /** Returns {@code originals} with calls of this monitor. The results must not be committed. */
   public List<SchemaObject> instrumentTriggers(List<SchemaObject> originals) {
+    originalTriggers = originals;
+    constraints =
+        originals.isEmpty() ? null : new LocalConstraints(database, originals, rollbackListener);
     if (originals.isEmpty()) {
       return originals;
     }
@@ -86,7 +102,11 @@ public final class TriggerMonitor {
       triggers.add(monitored);
     }
     return TriggerInstrumentation.addMonitorCalls(
-        trigger, triggers.indexOf(monitored), listKeyNames(database, trigger.tableName()));
+        Objects.requireNonNull(constraints).hasActions()
+            ? trigger.withSql(Objects.requireNonNull(guards).trackTrigger(trigger.sql()))
+            : trigger,
+        triggers.indexOf(monitored),
+        listKeyNames(database, trigger.tableName()));
   }
 
   /**
@@ -122,6 +142,57 @@ public final class TriggerMonitor {
         () -> {
           work.run();
           return true;
+        });
+  }
+
+  /**
+   * Runs {@code work}, which writes the replicated tables {@code tableNames}, under the {@link
+   * LocalConstraints}. If those do not compile, as when an action needs a function of the
+   * application, it runs without them and lists the triggers.
+   */
+  public void runWithLocalConstraints(List<String> tableNames, Runnable work) {
+    LocalConstraints enforced = constraints;
+    List<SchemaObject> firedTriggers =
+        originalTriggers.stream()
+            .filter(trigger -> tableNames.stream().anyMatch(trigger::belongsTo))
+            .toList();
+    if (enforced == null || enforced.isEmpty() || firedTriggers.isEmpty()) {
+      work.run();
+      return;
+    }
+    List<ValidationError> errors = new ArrayList<>();
+    enforced.runEnforced(
+        tableNames,
+        Objects.requireNonNull(guards),
+        RUNS_ACTIONS_FUNCTION + "()",
+        () -> {
+          errors.addAll(ReferenceRules.findBrokenObjects(database, firedTriggers));
+          if (errors.isEmpty()) {
+            work.run();
+          }
+        });
+    if (!errors.isEmpty()) {
+      work.run();
+      String problem =
+          "it ran without the CHECK constraints and foreign-key actions of local tables, because with them "
+              + errors.get(0).problem();
+      firedTriggers.forEach(trigger -> listTrigger(trigger, problem));
+    }
+  }
+
+  /** Like {@link #runWithLocalConstraints}, for {@code writes} that call {@link #writeRow}. */
+  void runRowWrites(List<String> tableNames, Consumer<TransientDuplicates> writes) {
+    runWithLocalConstraints(
+        tableNames,
+        () -> {
+          TransientDuplicates duplicates = new TransientDuplicates(database);
+          currentDuplicates = duplicates;
+          try {
+            writes.accept(duplicates);
+            duplicates.checkAndFinish();
+          } finally {
+            currentDuplicates = null;
+          }
         });
   }
 
@@ -234,6 +305,11 @@ public final class TriggerMonitor {
   private void defineFunctions() {
     maxStepCount = StepLimit.Scope.TRIGGER_FIRING.computeMaxStepCount(database);
     StepLimit stepLimit = database.getStepLimit();
+    guards = new RecursionGuards(database, "_of_firing");
+    SqlPredicates.defineFunction(
+        database,
+        RUNS_ACTIONS_FUNCTION,
+        arguments -> currentDuplicates == null || !currentDuplicates.isMoving());
     SqlPredicates.defineFunction(
         database,
         ENTER_FUNCTION,
@@ -262,6 +338,7 @@ public final class TriggerMonitor {
       return false;
     }
     runningFiring = firing;
+    Objects.requireNonNull(guards).startStatement(/* isDelete= */ false);
     runningTriggerIndex = triggerIndex;
     stepLimit.startCounting(StepLimit.Scope.TRIGGER_FIRING, maxStepCount, trigger.canRecurse());
     return true;

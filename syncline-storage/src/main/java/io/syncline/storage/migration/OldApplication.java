@@ -1,6 +1,7 @@
 package io.syncline.storage.migration;
 
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.capture.DisplacedRowRecord;
 import io.syncline.storage.capture.OutboxSql;
@@ -101,7 +102,7 @@ public final class OldApplication {
                 () -> {
                   List<Runnable> restorations = listRestorations(catalog);
                   if (!restorations.isEmpty()) {
-                    updateRows(restorations);
+                    updateRows(catalog, restorations);
                     new OutboxEditor(database, catalog)
                         .removeWrites(0, 0); // Invalidates every read position.
                   }
@@ -118,11 +119,12 @@ public final class OldApplication {
    * No user made these UPDATEs, so like a merge they fire only local triggers and ignore CHECK
    * constraints.
    */
-  private void updateRows(List<Runnable> restorations) {
+  private void updateRows(Catalog catalog, List<Runnable> restorations) {
     long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
     database.executeScript("PRAGMA ignore_check_constraints = ON");
     try {
-      TriggerFilter.runCapturedWrites(database, restorations);
+      TriggerFilter.runCapturedWrites(
+          database, catalog.getLiveTables().stream().map(Table::getName).toList(), restorations);
     } finally {
       database.executeScript("PRAGMA ignore_check_constraints = " + ignoresChecks);
     }

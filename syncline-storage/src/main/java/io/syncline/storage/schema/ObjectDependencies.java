@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.foldCase;
 
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.Token;
 import io.syncline.pages.sqlite.Database;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +22,10 @@ import java.util.stream.IntStream;
 public final class ObjectDependencies {
   private final Map<String, List<SchemaObject>> objectsByTableName = new HashMap<>();
 
+  private final List<SchemaObject> tables;
+
   public ObjectDependencies(List<SchemaObject> objects) {
+    tables = objects.stream().filter(SchemaObject::isTable).toList();
     objects.stream()
         .filter(
             object ->
@@ -61,12 +65,42 @@ public final class ObjectDependencies {
         .collect(Collectors.toSet());
   }
 
-  /** Returns the case-folded names of the tables and views that {@code statement} can write. */
+  /**
+   * Returns the case-folded names of the tables and views that {@code statement} can write, also
+   * through foreign-key actions.
+   */
   public Set<String> findWrittenNames(SqlStatement statement) {
-    return listReachedStatements(statement).stream()
-        .flatMap(reached -> reached.findWrittenTables().stream())
-        .map(SqlText::foldCase)
-        .collect(Collectors.toCollection(TreeSet::new));
+    Set<String> names = new TreeSet<>();
+    addWrittenNames(statement, names);
+    return names;
+  }
+
+  private void addWrittenNames(SqlStatement statement, Set<String> names) {
+    for (SqlStatement reached : listReachedStatements(statement)) {
+      for (String name : reached.findWrittenTables()) {
+        if (names.add(foldCase(name))) {
+          tables.stream()
+              .filter(table -> canHaveAction(table, name))
+              .map(table -> "DELETE FROM " + SqlText.quoteIdentifier(table.name()))
+              .forEach(sql -> addWrittenNames(SqlStatement.parse(sql), names));
+        }
+      }
+    }
+  }
+
+  /** Returns whether {@code table} refers to {@code parentName}, and declares any action. */
+  private static boolean canHaveAction(SchemaObject table, String parentName) {
+    if (!foldCase(table.sql()).contains("references")) {
+      return false;
+    }
+    SqlStatement definition = table.parseSql();
+    List<Token> tokens = definition.getTokens();
+    return (definition.containsSequence("CASCADE") || definition.containsSequence("SET"))
+        && IntStream.range(1, tokens.size())
+            .anyMatch(
+                index ->
+                    tokens.get(index - 1).matches("REFERENCES")
+                        && SqlText.isSameName(tokens.get(index).getName(), parentName));
   }
 
   /**

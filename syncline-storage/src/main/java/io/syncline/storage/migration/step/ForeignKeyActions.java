@@ -1,38 +1,18 @@
 package io.syncline.storage.migration.step;
 
-import static io.syncline.core.sql.SqlText.foldCase;
-import static io.syncline.core.sql.SqlText.isSameName;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.sql.SqlStatement;
-import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
-import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.localtrigger.ActionTriggers;
 import io.syncline.storage.schema.SchemaObject;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/**
- * Runs the foreign-key actions of a migration's statement on a local table through temporary
- * triggers. SQLite cannot enable foreign keys inside the migration's transaction.
- */
+/** Runs a migration's statement on a local table with its foreign-key actions. */
 public final class ForeignKeyActions {
   /** Starts the SQL of a step for which the file enforces foreign keys. */
   public static final String STEP_PREFIX = "/* foreign_keys = ON */ ";
-
-  private static final String TRIGGER_PREFIX = "_syncline_foreign_key_";
-
-  /** A foreign key whose {@code action} on {@code event} is CASCADE, SET NULL or SET DEFAULT. */
-  private record Reference(
-      String childName, long id, String parentName, String event, String action) {}
-
-  private record ColumnPair(String childColumn, String parentColumn, String defaultSql) {}
 
   private ForeignKeyActions() {}
 
@@ -43,154 +23,18 @@ public final class ForeignKeyActions {
       deleteParentRows(database, statement.getObjectName());
       database.executeScript(sql);
     } else {
-      executeDataStatement(database, sql);
+      ActionTriggers.executeStatement(database, sql);
     }
   }
 
   /** Runs the implicit DELETE of DROP TABLE, which fires no trigger of {@code tableName}. */
   private static void deleteParentRows(Database database, String tableName) {
     if (SchemaObject.find(database, "table", tableName).isPresent()
-        && !readReferences(database, new ArrayList<>(List.of(foldCase(tableName)))).isEmpty()) {
+        && !new ActionTriggers(database, List.of(tableName)).isEmpty()) {
       SchemaObject.readApplicationObjects(database).stream()
           .filter(object -> object.isTrigger() && object.belongsTo(tableName))
           .forEach(trigger -> trigger.drop(database));
-      executeDataStatement(database, "DELETE FROM " + quoteIdentifier(tableName));
+      ActionTriggers.executeStatement(database, "DELETE FROM " + quoteIdentifier(tableName));
     }
-  }
-
-  /** Cycles and REPLACE need recursive triggers. The caller rolls back after a failure. */
-  private static void executeDataStatement(Database database, String sql) {
-    SqlStatement statement = SqlStatement.parse(sql);
-    List<String> tableNames =
-        new ArrayList<>(
-            statement.findWrittenTables().stream().map(SqlText::foldCase).distinct().toList());
-    Map<Reference, List<ColumnPair>> references = readReferences(database, tableNames);
-    if (references.isEmpty()) {
-      database.executeScript(sql);
-      return;
-    }
-    long wasRecursive = database.queryLong("PRAGMA recursive_triggers");
-    List<SchemaObject> guardedTriggers =
-        SchemaObject.readApplicationObjects(database).stream()
-            .filter(
-                object ->
-                    wasRecursive == 0
-                        && object.isTrigger()
-                        && tableNames.contains(foldCase(object.tableName())))
-            .toList();
-    RecursionGuards guards = new RecursionGuards(database, statement);
-    guardedTriggers.forEach(
-        trigger ->
-            trigger.withSql(guards.guardApplicationTrigger(trigger)).replaceDefinition(database));
-    List<String> triggerNames = new ArrayList<>();
-    references.forEach(
-        (reference, columns) -> {
-          String name = TRIGGER_PREFIX + triggerNames.size();
-          database.executeScript(
-              guards.trackActionTrigger(
-                  "CREATE TEMP TRIGGER " + name + formatTrigger(reference, columns)));
-          triggerNames.add(name);
-        });
-    database.executeScript("PRAGMA recursive_triggers = ON");
-    try {
-      database.executeScript(sql);
-    } finally {
-      database.executeScript("PRAGMA recursive_triggers = " + wasRecursive);
-    }
-    triggerNames.forEach(name -> database.executeScript("DROP TRIGGER temp." + name));
-    guardedTriggers.forEach(trigger -> trigger.replaceDefinition(database));
-  }
-
-  /** Appends the tables that actions and triggers write to the case-folded {@code tableNames}. */
-  private static Map<Reference, List<ColumnPair>> readReferences(
-      Database database, List<String> tableNames) {
-    Map<Reference, List<ColumnPair>> references = new LinkedHashMap<>();
-    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
-    for (int index = 0; index < tableNames.size(); index++) {
-      String parentName = tableNames.get(index);
-      database.forEachRow(
-          """
-          SELECT child.name, reference.id, column1, iif(column1 = 'DELETE', on_delete, on_update) AS action, reference."from",
-            coalesce(reference."to", (SELECT name FROM pragma_table_info(?1) WHERE pk = reference.seq + 1)),
-            coalesce((SELECT dflt_value FROM pragma_table_info(child.name) WHERE name = reference."from"), 'NULL')
-          FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS reference, (VALUES ('DELETE'), ('UPDATE'))
-          WHERE child.type = 'table' AND reference."table" = ?1 COLLATE NOCASE AND action NOT IN ('NO ACTION', 'RESTRICT')
-          """,
-          row ->
-              references
-                  .computeIfAbsent(
-                      new Reference(
-                          row.getString(0),
-                          row.getLong(1),
-                          parentName,
-                          row.getString(2),
-                          row.getString(3)),
-                      unused -> new ArrayList<>())
-                  .add(
-                      new ColumnPair(
-                          quoteIdentifier(row.getString(4)),
-                          quoteIdentifier(row.getString(5)),
-                          row.getString(6))),
-          parentName);
-      Stream.concat(
-              references.keySet().stream().map(Reference::childName),
-              objects.stream()
-                  .filter(object -> object.isTrigger() && object.belongsTo(parentName))
-                  .flatMap(trigger -> trigger.parseSql().findWrittenTables().stream()))
-          .map(SqlText::foldCase)
-          .filter(name -> !tableNames.contains(name))
-          .forEachOrdered(tableNames::add);
-    }
-    return references;
-  }
-
-  private static String formatTrigger(Reference reference, List<ColumnPair> columns) {
-    String childName = quoteIdentifier(reference.childName());
-    boolean isDelete = reference.event().equals("DELETE");
-    String isChild = joinColumns(columns, "OLD.%2$s = %1$s", " AND ");
-    String body;
-    if (!isDelete || !reference.action().equals("CASCADE")) {
-      String assignment =
-          switch (reference.action()) {
-            case "CASCADE" -> "%1$s = NEW.%2$s";
-            case "SET NULL" -> "%1$s = NULL";
-            default -> "%1$s = (%3$s)";
-          };
-      body =
-          Text.format(
-              "UPDATE %s SET %s WHERE %s",
-              childName, joinColumns(columns, assignment, ", "), isChild);
-    } else if (isSameName(reference.childName(), reference.parentName())) {
-      body =
-          Text.format(
-              "DELETE FROM %1$s WHERE (%2$s) IN (WITH RECURSIVE _syncline_ancestor AS (SELECT %3$s UNION SELECT %4$s FROM %1$s AS child JOIN _syncline_ancestor AS parent ON %5$s) SELECT * FROM _syncline_ancestor)",
-              childName,
-              joinColumns(columns, "%1$s", ", "),
-              joinColumns(columns, "OLD.%2$s AS %2$s", ", "),
-              joinColumns(columns, "child.%2$s", ", "),
-              joinColumns(columns, "parent.%2$s = child.%1$s", " AND "));
-    } else {
-      body = Text.format("DELETE FROM %s WHERE %s", childName, isChild);
-    }
-    return Text.format(
-        " AFTER %s ON main.%s WHEN %s BEGIN %s; END",
-        reference.event(),
-        quoteIdentifier(reference.parentName()),
-        isDelete ? "1" : joinColumns(columns, "OLD.%2$s IS NOT NEW.%2$s", " OR "),
-        body);
-  }
-
-  /** The arguments of {@code template} are the components of a {@link ColumnPair}. */
-  private static String joinColumns(List<ColumnPair> columns, String template, String separator) {
-    return columns.stream()
-        .map(
-            pair ->
-                String.format(
-                    Locale.ROOT,
-                    template,
-                    pair.childColumn(),
-                    pair.parentColumn(),
-                    pair.defaultSql()))
-        .collect(Collectors.joining(separator));
   }
 }

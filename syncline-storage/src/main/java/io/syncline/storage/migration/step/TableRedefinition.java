@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Gives one table a new definition and its derived values. If the stored records fit that
@@ -113,7 +114,7 @@ public final class TableRedefinition {
               table, evaluator, (column, row) -> listener.onFailure(table, column, row.key()));
       TriggerMonitor monitor = new TriggerMonitor(database);
       List<SchemaObject> monitoredTriggers = monitor.instrumentTriggers(firedTriggers);
-      monitor.runMonitored(() -> rewriteRows(stored, target, deriver, monitoredTriggers));
+      monitor.runMonitored(() -> rewriteRows(stored, target, deriver, monitoredTriggers, monitor));
     }
     triggers.forEach(trigger -> database.executeScript(trigger.sql()));
     return !firedTriggers.isEmpty();
@@ -146,7 +147,10 @@ public final class TableRedefinition {
       RecordLayout stored,
       RecordLayout target,
       RowDeriver deriver,
-      List<SchemaObject> localTriggers) {
+      List<SchemaObject> localTriggers,
+      TriggerMonitor monitor) {
+    Consumer<Runnable> triggerRunner =
+        work -> monitor.runWithLocalConstraints(List.of(table.getName()), work);
     List<Column> evaluated =
         table.getLiveColumns().stream().filter(values::needsEvaluation).toList();
     if (!evaluated.stream().allMatch(values::canInline)) {
@@ -161,7 +165,7 @@ public final class TableRedefinition {
               .filter(column -> !hasFinalValues(column, target))
               .toList();
       VersionDependentIndexes.runIgnoringMissingEntries(
-          database, () -> updateColumns(changedColumns, localTriggers));
+          database, () -> updateColumns(changedColumns, localTriggers, triggerRunner));
       restoreStrictOption(target);
     } else if (localTriggers.isEmpty()) {
       copyTable(stored, target);
@@ -170,7 +174,8 @@ public final class TableRedefinition {
           localTriggers.stream()
               .flatMap(object -> UpdateTrigger.parseTrigger(object).stream())
               .toList();
-      new TriggerReplay(database, stored, target, triggers, listChangedNames(stored, target))
+      new TriggerReplay(
+              database, stored, target, triggers, listChangedNames(stored, target), triggerRunner)
           .fireAroundCopy(
               values,
               name -> formatCopiedValue(getLiveColumn(name)),
@@ -246,7 +251,8 @@ public final class TableRedefinition {
   }
 
   /** OR FAIL avoids a statement journal, but would override the conflict clauses in triggers. */
-  private void updateColumns(List<Column> columns, List<SchemaObject> triggers) {
+  private void updateColumns(
+      List<Column> columns, List<SchemaObject> triggers, Consumer<Runnable> triggerRunner) {
     if (columns.isEmpty()) {
       return;
     }
@@ -267,7 +273,8 @@ public final class TableRedefinition {
                     .map(this::formatChangeTest)
                     .collect(joining(" ", "CASE ", " END"))
                 : "1");
-    MaskedIndexes.runMaskingFailures(database, List.of(table), () -> values.executeStatement(sql));
+    MaskedIndexes.runMaskingFailures(
+        database, List.of(table), () -> triggerRunner.accept(() -> values.executeStatement(sql)));
     triggers.forEach(trigger -> trigger.drop(database));
   }
 

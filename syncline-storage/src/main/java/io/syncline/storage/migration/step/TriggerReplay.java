@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -38,6 +39,9 @@ final class TriggerReplay {
   private final List<UpdateTrigger> triggers;
   private final List<String> changedNames;
 
+  /** Runs a statement that fires the triggers, under the constraints of their tables. */
+  private final Consumer<Runnable> triggerRunner;
+
   /** The case-folded names of the columns and rowids that change or that a trigger reads. */
   private final List<String> stagedNames;
 
@@ -46,7 +50,9 @@ final class TriggerReplay {
       RecordLayout stored,
       RecordLayout target,
       List<UpdateTrigger> triggers,
-      List<String> changedNames) {
+      List<String> changedNames,
+      Consumer<Runnable> triggerRunner) {
+    this.triggerRunner = triggerRunner;
     this.database = database;
     this.stored = stored;
     this.target = target;
@@ -153,12 +159,13 @@ final class TriggerReplay {
               "CREATE TEMP TRIGGER %1$s_%2$d INSTEAD OF UPDATE ON %1$s %3$s",
               VIEW, index, selected.get(index).body()));
     }
-    database.executeScript(
+    String updateSql =
         Text.format(
             "UPDATE %1$s SET %2$s = NULL%3$s; DROP VIEW %1$s",
             VIEW,
             PLACEHOLDER,
-            formatColumns(name -> quoteIdentifier(name) + " = " + getNewName(name))));
+            formatColumns(name -> quoteIdentifier(name) + " = " + getNewName(name)));
+    triggerRunner.accept(() -> database.executeScript(updateSql));
   }
 
   private String formatChangeTest(String name) {

@@ -1,4 +1,4 @@
-package io.syncline.storage.migration.step;
+package io.syncline.storage.localtrigger;
 
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.Token;
@@ -6,7 +6,6 @@ import io.syncline.core.sql.TokenEditor;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.capture.UserTriggers;
-import io.syncline.storage.localtrigger.TriggerInstrumentation;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.sqlite.SqlPredicates;
 import java.util.ArrayDeque;
@@ -15,51 +14,57 @@ import java.util.List;
 
 /**
  * Makes the application's triggers behave as if recursive_triggers were off, while it is on for
- * those of {@link ForeignKeyActions}: none fires inside itself, or for a row that REPLACE deletes.
- * SQL functions in the triggers maintain a stack of the running ones.
+ * those of {@link ActionTriggers}: none fires inside itself, or for a row that REPLACE deletes. SQL
+ * functions in the triggers maintain a stack of the running ones.
  */
 final class RecursionGuards {
-  private static final String ENTER_FUNCTION = "_syncline_push_trigger";
-  private static final String EXIT_FUNCTION = "_syncline_pop_trigger";
-  private static final String STATEMENT_FUNCTION = "_syncline_start_statement";
-
   /** A running trigger, or the outermost statement, with the kind of its running statement. */
   private record Frame(int triggerId, boolean isDelete) {}
 
   private final Deque<Frame> frames = new ArrayDeque<>();
+  private final String enterFunction;
+  private final String exitFunction;
+  private final String statementFunction;
   private int lastTriggerId;
 
-  /** Prepares {@code database} for one execution of {@code statement}. */
-  RecursionGuards(Database database, SqlStatement statement) {
-    frames.push(new Frame(0, statement.containsSequence("DELETE", "FROM")));
+  /** Defines the SQL functions, whose names end with {@code nameSuffix}. */
+  RecursionGuards(Database database, String nameSuffix) {
+    enterFunction = "_syncline_push_trigger" + nameSuffix;
+    exitFunction = "_syncline_pop_trigger" + nameSuffix;
+    statementFunction = "_syncline_start_statement" + nameSuffix;
+    startStatement(/* isDelete= */ false);
     SqlPredicates.defineFunction(
         database,
-        ENTER_FUNCTION,
+        enterFunction,
         arguments -> tryPushFrame(arguments.getInt(0), arguments.getInt(1) != 0));
     SqlPredicates.defineFunction(
         database,
-        EXIT_FUNCTION,
+        exitFunction,
         arguments -> {
           frames.pop();
           return false;
         });
     SqlPredicates.defineFunction(
         database,
-        STATEMENT_FUNCTION,
+        statementFunction,
         arguments -> {
           frames.push(new Frame(frames.pop().triggerId(), arguments.getInt(0) != 0));
           return true;
         });
   }
 
+  /** Starts an outermost statement, and discards the frames that a failed one has left. */
+  void startStatement(boolean isDelete) {
+    frames.clear();
+    frames.push(new Frame(0, isDelete));
+  }
+
   String guardApplicationTrigger(SchemaObject trigger) {
     return addCalls(trigger.sql(), ++lastTriggerId, trigger.hasTriggerEvent("DELETE"));
   }
 
-  /**
-   * Returns the trigger {@code sql} of a foreign-key action, which always fires, with its frame.
-   */
-  String trackActionTrigger(String sql) {
+  /** Returns the trigger {@code sql}, which needs no guard, with its frame. */
+  String trackTrigger(String sql) {
     return addCalls(sql, 0, /* needsDelete= */ false);
   }
 
@@ -74,7 +79,7 @@ final class RecursionGuards {
     return fires;
   }
 
-  private static String addCalls(String sql, int triggerId, boolean needsDelete) {
+  private String addCalls(String sql, int triggerId, boolean needsDelete) {
     SqlStatement trigger = SqlStatement.parse(sql);
     TokenEditor editor = new TokenEditor(trigger);
     List<Token> tokens = trigger.getTokens();
@@ -88,12 +93,12 @@ final class RecursionGuards {
             token,
             Text.format(
                 " SELECT %s(%d);",
-                STATEMENT_FUNCTION, tokens.get(index + 1).matches("DELETE") ? 1 : 0));
+                statementFunction, tokens.get(index + 1).matches("DELETE") ? 1 : 0));
       }
     }
     return TriggerInstrumentation.addEntryAndExit(
         editor.getSql(),
-        Text.format("%s(%d, %d)", ENTER_FUNCTION, triggerId, needsDelete ? 1 : 0),
-        EXIT_FUNCTION + "()");
+        Text.format("%s(%d, %d)", enterFunction, triggerId, needsDelete ? 1 : 0),
+        exitFunction + "()");
   }
 }

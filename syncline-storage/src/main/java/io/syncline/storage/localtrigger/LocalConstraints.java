@@ -1,0 +1,126 @@
+package io.syncline.storage.localtrigger;
+
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.Token;
+import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.sql.TokenEditor;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.SchemaTable;
+import io.syncline.storage.capture.Capture;
+import io.syncline.storage.schema.ObjectDependencies;
+import io.syncline.storage.schema.SchemaObject;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Applies the CHECK constraints and foreign-key actions of the local tables that triggers write,
+ * while sync writes replicated rows, to which neither applies.
+ */
+final class LocalConstraints {
+  private final Database database;
+  private final Runnable reloadListener;
+  private final ActionTriggers actions;
+  private final boolean hasChecks;
+
+  /** {@code reloadListener} runs after each reload of the schema. */
+  LocalConstraints(Database database, List<SchemaObject> triggers, Runnable reloadListener) {
+    this.database = database;
+    this.reloadListener = reloadListener;
+    ObjectDependencies dependencies =
+        new ObjectDependencies(SchemaObject.readApplicationObjects(database));
+    Set<String> writtenNames = new TreeSet<>();
+    triggers.forEach(
+        trigger -> writtenNames.addAll(dependencies.findWrittenNames(trigger.parseSql())));
+    actions = new ActionTriggers(database, writtenNames);
+    hasChecks = !listCheckedTables(List.copyOf(writtenNames)).isEmpty();
+  }
+
+  boolean hasActions() {
+    return !actions.isEmpty();
+  }
+
+  boolean isEmpty() {
+    return !hasChecks && !hasActions();
+  }
+
+  /**
+   * Runs {@code work}, which writes the replicated tables {@code tableNames}. The caller rolls back
+   * after a failure.
+   *
+   * @param actionConditionSql false while no action may run
+   */
+  void runEnforced(
+      List<String> tableNames, RecursionGuards guards, String actionConditionSql, Runnable work) {
+    Runnable workWithActions =
+        hasActions() ? () -> actions.runWithActions(guards, actionConditionSql, work) : work;
+    if (hasChecks) {
+      runWithChecks(listCheckedTables(tableNames), workWithActions);
+    } else {
+      workWithActions.run();
+    }
+  }
+
+  /** The pragma covers a statement and its triggers, so {@code tables} lose their CHECKs. */
+  private void runWithChecks(List<SchemaObject> tables, Runnable work) {
+    storeDefinitions(tables.stream().map(LocalConstraints::removeChecks).toList());
+    long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
+    database.executeScript("PRAGMA ignore_check_constraints = OFF");
+    try {
+      work.run();
+    } catch (RuntimeException | Error e) {
+      if (!tables.isEmpty()) {
+        SchemaTable.reloadSchema(database); // The rollback restores the definitions.
+      }
+      throw e;
+    } finally {
+      database.executeScript("PRAGMA ignore_check_constraints = " + ignoresChecks);
+    }
+    storeDefinitions(tables);
+  }
+
+  /** Keeps the schema cookie, because no other connection sees a changed definition. */
+  private void storeDefinitions(List<SchemaObject> tables) {
+    if (tables.isEmpty()) {
+      return;
+    }
+    long isSchemaWritable = database.queryLong("PRAGMA writable_schema");
+    database.executeScript("PRAGMA writable_schema = ON");
+    try {
+      tables.forEach(
+          table ->
+              database.execute(
+                  "UPDATE main.sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+                  table.sql(),
+                  table.name()));
+    } finally {
+      SchemaTable.reloadSchema(database);
+    }
+    reloadListener.run();
+    database.executeScript("PRAGMA writable_schema = " + isSchemaWritable);
+  }
+
+  private List<SchemaObject> listCheckedTables(List<String> names) {
+    return names.stream()
+        .flatMap(name -> SchemaObject.find(database, "table", name).stream())
+        .filter(table -> table.sql().startsWith("CREATE TABLE"))
+        .filter(
+            table ->
+                SqlStatement.parse(table.sql().replace(Capture.KEY_MARKER_CHECK, ""))
+                    .containsSequence("CHECK", "("))
+        .toList();
+  }
+
+  private static SchemaObject removeChecks(SchemaObject table) {
+    SqlStatement statement = table.parseSql();
+    TokenEditor editor = new TokenEditor(statement);
+    for (TokenCursor cursor = new TokenCursor(statement.getTokens()); cursor.hasNext(); ) {
+      if (cursor.readToken().matches("CHECK")) {
+        List<Token> expression = cursor.readGroup();
+        expression.forEach(token -> editor.replaceToken(token, ""));
+        editor.replaceToken(expression.get(0), "1");
+      }
+    }
+    return table.withSql(editor.getSql());
+  }
+}
