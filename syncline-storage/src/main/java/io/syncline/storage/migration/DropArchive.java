@@ -108,6 +108,31 @@ public final class DropArchive {
   }
 
   /**
+   * On a site other than headquarters, durably adds each local table from which a statement of the
+   * next {@code migrations} can remove data. No other site has those rows.
+   */
+  void writeLocalArchives(List<Migration> migrations) {
+    if (schema.getSiteId() == Migration.AUTHOR_SITE_ID
+        || schema.getVersion() == 0
+        || new LocalRemovals(migrations, schema.getCatalog()).listTables(schema).isEmpty()) {
+      return;
+    }
+    List<String> archivedNames = new ArrayList<>();
+    for (int count = 1; count <= migrations.size(); count++) {
+      List<String> names =
+          new ArrayList<>(
+              new LocalRemovals(migrations.subList(0, count), schema.getCatalog())
+                  .listTables(schema));
+      names.removeAll(archivedNames);
+      if (archivedNames.addAll(names)) {
+        writeDurably(
+            migrations.get(count - 1),
+            archive -> names.forEach(name -> copyLocalTable(name, archive)));
+      }
+    }
+  }
+
+  /**
    * Adds the values of the consumed columns in the late rows that {@code rows} supplies, durably.
    */
   public void addLateValues(Migration migration, Consumer<Consumer<LateEditQueue.Row>> rows) {

@@ -35,6 +35,18 @@ public final class LocalRemovals {
         migration.getResidualEffects().batches().stream().map(ResidualBatch::tableId).toList();
   }
 
+  /** Considers only the steps of {@code migrations} that are not on a table of {@code previous}. */
+  LocalRemovals(List<Migration> migrations, Catalog previous) {
+    statements =
+        migrations.stream()
+            .flatMap(migration -> migration.getSteps().stream())
+            .map(step -> SqlStatement.parse(step.sql()))
+            .filter(step -> !isDrop(step) || previous.findLiveTable(step.getObjectName()).isEmpty())
+            .toList();
+    target = migrations.get(migrations.size() - 1).getCatalog();
+    editedTableIds = List.of();
+  }
+
   /** Returns whether a step can remove data. Residual edits are not considered. */
   boolean canRemoveData() {
     return statements.stream()

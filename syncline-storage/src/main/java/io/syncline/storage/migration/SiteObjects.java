@@ -79,6 +79,7 @@ final class SiteObjects {
    */
   void runPreservingObjects(
       List<Migration> migrations, Set<SchemaObject> blamedObjects, Runnable work) {
+    new DropArchive(schema).writeLocalArchives(migrations);
     List<String> replacedTables = listReplacedTables(migrations.get(0));
     Catalog previous = schema.getCatalog();
     List<SchemaObject> detachedObjects = new ArrayList<>();
