@@ -1,5 +1,9 @@
 package io.syncline.storage;
 
+import static io.syncline.storage.ExportStatements.joinColumns;
+import static io.syncline.storage.ExportStatements.mapKeyValues;
+import static io.syncline.storage.ExportStatements.quoteName;
+
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.ChainHead;
@@ -10,7 +14,6 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
@@ -44,7 +47,6 @@ import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,7 +54,8 @@ import java.util.stream.Stream;
 
 /**
  * Writes a site's edits as a SQL script that repeats them on another site, as one transaction of
- * new edits. It uses the names of the site's schema version.
+ * new edits. It uses the names of the site's schema version, and has the ids and timestamps that
+ * {@link ExportReplay} needs.
  */
 public final class EditExporter {
   /** The start of every script. */
@@ -70,13 +73,14 @@ public final class EditExporter {
   private final PrintWriter output;
   private final Catalog catalog;
   private final SqlLiterals literals;
+  private final ExportStatements statements;
 
   /** An unsealed write of a UNIQUE column, and the edits after it. */
   private final List<TableEdit> delayedEdits = new ArrayList<>();
 
   /**
-   * Other sites' writes of the UNIQUE columns of exported INSERTs, until the script reaches their
-   * clock.
+   * Other sites' writes, until the script reaches their clock: those of the UNIQUE columns of
+   * exported INSERTs, and the {@link ForeignWrites}.
    */
   private final PriorityQueue<TableEdit> pendingWinners =
       new PriorityQueue<>(Comparator.comparingLong(TableEdit::orderClock));
@@ -102,6 +106,7 @@ public final class EditExporter {
     this.output = output;
     catalog = replica.getSchema().getCatalog();
     literals = new SqlLiterals(replica.getDatabase());
+    statements = new ExportStatements(literals);
   }
 
   /**
@@ -162,7 +167,8 @@ public final class EditExporter {
 
   /**
    * Like {@link #exportEdits}, for a site on an abandoned branch of publications. Writes its edits
-   * from the first one that {@code kept}, a site of the other branch, has not applied.
+   * from the first one that {@code kept}, a site of the other branch, has not applied, and the
+   * other authors' writes that only {@code abandoned} shows.
    *
    * @param omissionListener runs for each write that is only a comment, because {@code kept} can
    *     have a later one
@@ -198,12 +204,21 @@ public final class EditExporter {
             .orElseGet(sealed::getChainHead);
     return exporter.exportBatchesAndOutbox(
         consumer -> {
+          ForeignWrites.forEachMissingWrite(abandoned, kept, exporter::addForeignEdit);
           // The site has deleted its oldest batches, but keeps the row clocks of its own writes.
           BatchReconstruction.encodeOwnWrites(
               abandoned.getSchema(), kept.getSchema(), deletedHead.maxClock(), consumer);
           batches.forEach(consumer);
         },
         batch -> true);
+  }
+
+  private void addForeignEdit(Table table, RowState change) {
+    editCount++;
+    RowState selected = writeFilter.apply(table, change);
+    if (selected.getMaxClock() != 0) {
+      pendingWinners.add(new TableEdit(table, selected));
+    }
   }
 
   private long exportBatchesAndOutbox(
@@ -231,10 +246,12 @@ public final class EditExporter {
         Text.format(
             """
             %s of site id %d, at schema version %d.
-            -- Review it first: each statement overwrites the values that the other site has.
+            -- Run it with 'syncline sql', which keeps later values and converts those of older schema versions.
+            -- Any other client overwrites them, and so does a statement without its comment "clock".
             """,
             FIRST_LINE, replica.getSiteId(), catalog.getVersion()));
     writeTriggerWarning();
+    output.print(ExportedSchema.formatPragma(replica.getSchema()) + ";\n");
     // The edits include the effects of every trigger and foreign key action that ran for their
     // author.
     output.print("PRAGMA foreign_keys = OFF;\nBEGIN IMMEDIATE;\n" + SKIP_TRIGGERS_SQL + ";\n");
@@ -517,20 +534,21 @@ public final class EditExporter {
       }
     }
     addDerivedValues(table, change, liveValues);
+    String sql = "";
     if (change.deleteTime() != null) {
-      writeStatement(
-          Text.format(
-              "DELETE FROM %s WHERE %s;",
-              quoteName(table), formatKeyCondition(table, change.key())),
-          table.isDropped());
+      sql = statements.formatDelete(table, change.key());
     } else if (change.insertTime() != null) {
-      writeStatement(
-          formatInsert(table, change.key(), liveValues, edit.winners), table.isDropped());
+      Set<Column> updatedColumns = new LinkedHashSet<>(liveValues.keySet());
+      edit.winners.forEach(winner -> updatedColumns.remove(table.getColumn(winner.columnId())));
+      sql = statements.formatInsert(table, change.key(), liveValues, updatedColumns);
     } else if (!liveValues.isEmpty()) {
-      writeStatement(formatUpdate(table, change.key(), liveValues), table.isDropped());
+      sql = statements.formatUpdate(table, change.key(), liveValues);
+    }
+    if (!sql.isEmpty()) {
+      writeStatement(ExportedEdit.addClocks(sql, change), table.isDropped());
     }
     if (!droppedValues.isEmpty()) {
-      writeStatement(formatUpdate(table, change.key(), droppedValues), true);
+      writeStatement(statements.formatUpdate(table, change.key(), droppedValues), true);
     }
   }
 
@@ -561,53 +579,6 @@ public final class EditExporter {
     }
   }
 
-  private String formatInsert(
-      Table table, RowKey key, Map<Column, Value> values, List<Cell> winners) {
-    Set<Column> updatedColumns = new LinkedHashSet<>(values.keySet());
-    winners.forEach(winner -> updatedColumns.remove(table.getColumn(winner.columnId())));
-    Map<Column, Value> row = mapKeyValues(table, key);
-    row.putAll(values);
-    return Text.format(
-        "INSERT INTO %s(%s) VALUES (%s)\n  ON CONFLICT(%s) DO %s;",
-        quoteName(table),
-        joinColumns(row.keySet(), EditExporter::quoteName, ", "),
-        joinColumns(
-            row.keySet(),
-            column -> literals.formatValue(Objects.requireNonNull(row.get(column))),
-            ", "),
-        joinColumns(table.getKeyColumns(), EditExporter::quoteName, ", "),
-        updatedColumns.isEmpty()
-            ? "NOTHING"
-            : "UPDATE SET "
-                + joinColumns(
-                    updatedColumns,
-                    column -> quoteName(column) + " = excluded." + quoteName(column),
-                    ", "));
-  }
-
-  private String formatUpdate(Table table, RowKey key, Map<Column, Value> values) {
-    return Text.format(
-        "UPDATE %s SET %s WHERE %s;",
-        quoteName(table), formatEqualities(values, ", "), formatKeyCondition(table, key));
-  }
-
-  private String formatKeyCondition(Table table, RowKey key) {
-    return formatEqualities(mapKeyValues(table, key), " AND ");
-  }
-
-  private String formatEqualities(Map<Column, Value> values, String separator) {
-    return joinColumns(
-        values.keySet(),
-        column ->
-            quoteName(column)
-                + " = "
-                + literals.formatValue(Objects.requireNonNull(values.get(column)))
-                + (column.keyCollation() == Collation.BINARY
-                    ? ""
-                    : " COLLATE " + column.keyCollation()),
-        separator);
-  }
-
   private void writeStatement(String sql, boolean isDropped) {
     if (isDropped) {
       writeComment("Dropped by a migration: " + sql);
@@ -619,26 +590,5 @@ public final class EditExporter {
 
   private void writeComment(String text) {
     text.lines().forEach(line -> output.print("-- " + line + "\n"));
-  }
-
-  private static Map<Column, Value> mapKeyValues(Table table, RowKey key) {
-    Map<Column, Value> values = new LinkedHashMap<>();
-    key.toStoredKey(table)
-        .getValues()
-        .forEach(value -> values.put(table.getKeyColumns().get(values.size()), value));
-    return values;
-  }
-
-  private static String joinColumns(
-      Collection<Column> columns, Function<Column, String> formatter, String separator) {
-    return columns.stream().map(formatter).collect(Collectors.joining(separator));
-  }
-
-  private static String quoteName(Table table) {
-    return SqlText.quoteIdentifier(table.getName());
-  }
-
-  private static String quoteName(Column column) {
-    return SqlText.quoteIdentifier(column.name());
   }
 }

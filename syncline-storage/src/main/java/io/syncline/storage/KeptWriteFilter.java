@@ -1,7 +1,6 @@
 package io.syncline.storage;
 
 import io.syncline.core.row.Cell;
-import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
@@ -9,15 +8,9 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
-import io.syncline.storage.integrity.RowReference;
-import io.syncline.storage.integrity.RowVersion;
-import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.row.GarbageCollectionHorizon;
-import io.syncline.storage.row.RowValues;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -27,17 +20,15 @@ import java.util.function.Consumer;
  * has collected counts as written at its horizon.
  */
 final class KeptWriteFilter {
-  private final Replica kept;
   private final Catalog catalog;
   private final SqlLiterals literals;
   private final long horizonClock;
   private final int commonVersion;
-  private final Map<RowReference, RowState> unsealedRows = new HashMap<>();
+  private final CurrentRows rows;
   private final Consumer<String> listener;
 
   /** {@code listener} receives a description of each removed write, with both values. */
   KeptWriteFilter(Replica abandoned, Replica kept, Consumer<String> listener) {
-    this.kept = kept;
     this.listener = listener;
     catalog = kept.getSchema().getCatalog();
     literals = new SqlLiterals(kept.getDatabase());
@@ -48,19 +39,13 @@ final class KeptWriteFilter {
       version--;
     }
     commonVersion = version;
-    kept.getDatabase()
-        .runInTransaction(
-            () -> {
-              kept.getOutbox().reconcileRows(catalog);
-              try (EditCursor edits = kept.getOutbox().readEdits(catalog)) {
-                edits.forEachRemaining(
-                    edit ->
-                        unsealedRows.merge(
-                            new RowReference(edit.tableId(), edit.change().key()),
-                            edit.change(),
-                            RowState::join));
-              }
-            });
+    rows =
+        kept.getDatabase()
+            .callInTransaction(
+                () -> {
+                  kept.getOutbox().reconcileRows(catalog);
+                  return new CurrentRows(kept);
+                });
   }
 
   /** Returns the rest of {@code change}, whose greatest clock is 0 if no write remains. */
@@ -72,7 +57,7 @@ final class KeptWriteFilter {
     if (keptTable == null || keptTable.isDropped()) {
       return change;
     }
-    RowState row = readRow(keptTable, change.key());
+    RowState row = rows.readRow(keptTable, change.key());
     String rowName = table.getName() + " " + change.key();
     RowState emptyChange = RowState.ofUpdate(change.key(), List.of());
     Timestamp deleteTime = row.deleteTime();
@@ -130,13 +115,5 @@ final class KeptWriteFilter {
     return column.addedVersion() <= commonVersion
         ? keptColumnId == column.id() || keptTable.getLineage().replaces(keptColumnId, column.id())
         : SqlText.isSameName(keptTable.getColumn(keptColumnId).name(), column.name());
-  }
-
-  private RowState readRow(Table table, RowKey key) {
-    RowVersion stored =
-        kept.getDatabase()
-            .callInSnapshot(() -> RowVersion.readVersion(kept.getDatabase(), table, key));
-    RowState row = RowValues.completeClock(table, key, stored.clock(), stored.values());
-    return row.join(unsealedRows.getOrDefault(stored.getReference(), row));
   }
 }

@@ -48,7 +48,7 @@ final class ExportCommand extends BaseCommand {
       names = "--missing-from",
       paramLabel = "OTHER",
       description =
-          "Write the site's edits, sent or not, that the site in the directory OTHER lacks.")
+          "Write the edits, of any author, that the site in the directory OTHER lacks, and give it the revocations and other signed records.")
   @Nullable Path otherDirectory;
 
   @Mixin ReportOption reportOption;
@@ -105,6 +105,20 @@ final class ExportCommand extends BaseCommand {
             directory, directory.resolve(DeferredEditMarker.MARKER_NAME)));
   }
 
+  /** No script can repeat a revocation, and the abandoned branch can have the only copy of one. */
+  private void copySignedRecords(Site other) {
+    if (Files.isRegularFile(directory.resolve("control.db"))) {
+      try (Site site = Site.open(directory, getContext().clock())) {
+        other.getControlStore().addUnorderedRecords(site.getControlStore());
+      } catch (SynclineException e) {
+        printWarning(
+            Text.format(
+                "%s can lack revocations, subscriptions and enrollments that only %s has, so repeat those commands: %s",
+                otherDirectory, directory, e.getMessage()));
+      }
+    }
+  }
+
   private void writeScript(Replica replica, OutputStream stream) throws IOException {
     PrintWriter output = new PrintWriter(stream, false, StandardCharsets.UTF_8);
     if (otherDirectory != null) {
@@ -116,6 +130,7 @@ final class ExportCommand extends BaseCommand {
                   "%s holds only the partitions %s; pass a depot to --missing-from",
                   otherDirectory, otherReplica.getSubscription()));
         }
+        copySignedRecords(other);
         editCount =
             EditExporter.exportMissingEdits(
                 replica, otherReplica, output, () -> omittedWriteCount++);

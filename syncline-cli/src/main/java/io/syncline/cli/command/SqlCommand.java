@@ -8,6 +8,7 @@ import io.syncline.cli.shell.SqlExecutor;
 import io.syncline.cli.shell.SqlShell;
 import io.syncline.core.SynclineException;
 import io.syncline.jdbc.SynclineDriver;
+import io.syncline.storage.Replica;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +41,9 @@ final class SqlCommand extends SiteCommand {
   @Option(names = "--csv", description = "Print each result as CSV with a header.")
   boolean isCsv;
 
+  /** Only the replay of an export opens it. */
+  private @Nullable Replica replica;
+
   @Override
   void validateArguments() {
     checkUsage(sql == null || !sql.matches("-.*"), "Unknown option: '" + sql + "'");
@@ -64,12 +68,24 @@ final class SqlCommand extends SiteCommand {
     try (Connection connection = factory.openConnection()) {
       SqlExecutor executor =
           new SqlExecutor(connection, factory, getContext().standardOutput(), format);
+      executor.enableExportReplay(() -> getReplica(site), this::printWarning);
       executeInput(site, executor);
       if (executor.rollBackOpenTransaction()) {
         throw new SynclineException("the open transaction was rolled back; end it with COMMIT");
       }
+    } finally {
+      if (replica != null) {
+        replica.close();
+      }
     }
     return ExitCode.DONE;
+  }
+
+  private Replica getReplica(Site site) {
+    if (replica == null) {
+      replica = site.openReplica();
+    }
+    return replica;
   }
 
   private void executeInput(Site site, SqlExecutor executor) throws IOException, SQLException {

@@ -6,6 +6,8 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.jdbc.SynclineDriver;
 import io.syncline.storage.EditExporter;
+import io.syncline.storage.ExportReplay;
+import io.syncline.storage.Replica;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -14,6 +16,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs SQL scripts on one connection and prints their rows. Stops at the first error. */
@@ -23,6 +27,8 @@ public final class SqlExecutor {
     Connection openConnection() throws SQLException;
   }
 
+  private record ReplayContext(Supplier<Replica> replica, Consumer<String> warningListener) {}
+
   private static final int ROWS_PER_FLUSH = 1000;
 
   private final Connection connection;
@@ -30,6 +36,8 @@ public final class SqlExecutor {
   private final PrintWriter output;
   private RowFormat format;
   private boolean skipsTriggers;
+  private @Nullable ReplayContext replayContext;
+  private @Nullable ExportReplay replay;
   private volatile @Nullable Statement runningStatement;
 
   public SqlExecutor(
@@ -41,6 +49,14 @@ public final class SqlExecutor {
     this.connection = connection;
     this.output = output;
     this.format = format;
+  }
+
+  /**
+   * Runs the scripts of {@code export} through an {@link ExportReplay} on {@code replica}, which
+   * the caller closes. {@code warningListener} gets its warnings once the script has committed.
+   */
+  public void enableExportReplay(Supplier<Replica> replica, Consumer<String> warningListener) {
+    replayContext = new ReplayContext(replica, warningListener);
   }
 
   /**
@@ -85,7 +101,7 @@ public final class SqlExecutor {
     }
   }
 
-  private static SynclineException createFailure(ScriptStatement statement, SQLException cause) {
+  private static SynclineException createFailure(ScriptStatement statement, Exception cause) {
     return new SynclineException(cause.getMessage() + "; " + statement.describeLocation(), cause);
   }
 
@@ -162,16 +178,49 @@ public final class SqlExecutor {
         setSkipsTriggers(true);
         return;
       }
-      boolean staysSkipping = skipsTriggers && !statement.conflictsWithTransaction();
+      if (replayContext != null && ExportReplay.isStart(statement.sql())) {
+        endReplay(/* isCommitted= */ false);
+        replay =
+            new ExportReplay(replayContext.replica.get(), statement.sql(), this::executeUpdate);
+        return;
+      }
+      boolean canEndTransaction =
+          statement.conflictsWithTransaction() && statement.kind() != StatementKind.PRAGMA;
       boolean hasSucceeded = false;
       try {
-        executeSql(statement.sql());
+        if (replay == null || !replay.tryReplayStatement(statement.sql())) {
+          executeSql(statement.sql());
+        }
         hasSucceeded = true;
       } finally {
-        setSkipsTriggers(staysSkipping && hasSucceeded);
+        setSkipsTriggers(skipsTriggers && hasSucceeded && !canEndTransaction);
+      }
+      if (statement.kind() == StatementKind.COMMIT) {
+        endReplay(/* isCommitted= */ true);
       }
     } catch (SQLException exception) {
       throw createFailure(statement, exception);
+    } catch (SynclineException exception) {
+      throw replay == null ? exception : createFailure(statement, exception);
+    }
+  }
+
+  private void endReplay(boolean isCommitted) {
+    if (replay != null && replayContext != null) {
+      if (isCommitted) {
+        replay.listWarnings().forEach(replayContext.warningListener);
+      }
+      replay.close();
+      replay = null;
+    }
+  }
+
+  private long executeUpdate(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      runningStatement = statement;
+      return statement.executeLargeUpdate(sql);
+    } finally {
+      runningStatement = null;
     }
   }
 

@@ -165,6 +165,11 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  /** Lifts sqlite-jdbc's limit of 1,000,000 bytes on a statement. */
+  public void removeSqlLengthLimit() {
+    setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, Integer.MAX_VALUE);
+  }
+
   /** Runs any number of statements without parameters and without caching them. */
   public void executeScript(String sql) {
     try {

@@ -265,12 +265,19 @@ public final class ControlStore implements AutoCloseable {
   }
 
   /** Stores the records of {@code source} that are not publications. */
-  public void copyUnorderedRecords(ControlStore source) {
+  public void addUnorderedRecords(ControlStore source) {
     addRecords(
         source.callWithTable(RecordTable::readAllRecords).stream()
             .filter(record -> !record.getKind().isChainEntry())
             .map(ControlRecord::signed)
             .toList());
+  }
+
+  /**
+   * Like {@link #addUnorderedRecords} for an earlier file of this site, with what it knew of them.
+   */
+  public void copyUnorderedRecords(ControlStore source) {
+    addUnorderedRecords(source);
     RecordStates.writeRevocationState(this, RecordStates.mayLackRevocations(source));
     getContactedDepots().updateIds(depotIds -> depotIds.or(source.getContactedDepots().readIds()));
   }
