@@ -21,6 +21,7 @@ import io.syncline.pages.wal.WriteScheduler;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.MaskedWrites;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SealedBatches;
@@ -155,6 +156,7 @@ public final class Replica implements AutoCloseable {
     ReplicaSchema.createTables(database);
     Differences.createTables(database);
     LateEditQueue.createTables(database);
+    MaskedWrites.createTable(database);
     StateViews.createViews(database);
   }
 

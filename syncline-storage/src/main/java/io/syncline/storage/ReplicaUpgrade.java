@@ -9,6 +9,7 @@ import io.syncline.storage.batch.DependencyUpgrade;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.FoldedClockStore;
 import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.MaskedWrites;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SkippedEntries;
 import io.syncline.storage.capture.EnforcingIndexUpgrade;
@@ -48,7 +49,7 @@ final class ReplicaUpgrade {
           new EnforcingIndexUpgrade());
 
   /** The steps from version 4 to version 5, in their order. */
-  private static final List<UpgradeStep> VERSION_5_STEPS = List.of();
+  private static final List<UpgradeStep> VERSION_5_STEPS = List.of(MaskedWrites::createTable);
 
   private ReplicaUpgrade() {}
 

@@ -257,9 +257,12 @@ public final class Table {
   /**
    * Returns whether a migration has accounted for the late writes of {@code columnId}, so that they
    * are no loss: they are the input of its corrections, or a trigger that it fired sets the column.
+   * The id 0 stands for an INSERT without values.
    */
   public boolean isConsumed(int columnId) {
-    return consumedColumnIds.contains(columnId);
+    return columnId == 0
+        ? isDropped() && keyColumns.stream().anyMatch(key -> consumedColumnIds.contains(key.id()))
+        : consumedColumnIds.contains(columnId);
   }
 
   public Set<Integer> getConsumedColumnIds() {

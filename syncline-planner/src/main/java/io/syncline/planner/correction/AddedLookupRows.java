@@ -86,8 +86,7 @@ final class AddedLookupRows {
       TableInfo.IndexColumn term, Table table, Table live) {
     return table.getLiveColumns().stream()
         .filter(column -> column.name().equals(term.name()))
-        .map(column -> live.getColumn(column.id()))
-        .filter(column -> !column.isDropped())
+        .flatMap(column -> LiveTable.findUnchangedColumn(live, column.id()).stream())
         .map(column -> quoteIdentifier(column.name()) + " = ? COLLATE " + term.collation())
         .findFirst();
   }

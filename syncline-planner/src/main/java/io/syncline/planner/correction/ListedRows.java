@@ -2,6 +2,7 @@ package io.syncline.planner.correction;
 
 import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
@@ -12,9 +13,10 @@ import io.syncline.storage.batch.MissedEditStore;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -27,7 +29,7 @@ final class ListedRows implements AutoCloseable {
   private final Database list;
   private final MissedEditStore missedEdits;
   private final Set<Long> caseHashes = new HashSet<>();
-  private final List<Object[]> conflictKeys = new ArrayList<>();
+  private final Map<Long, Object[]> conflictKeysByCaseHash = new HashMap<>();
   private int deferredCaseCount;
 
   ListedRows(Replica replica, Migration migration, Path directory) {
@@ -57,6 +59,12 @@ final class ListedRows implements AutoCloseable {
     missedEdits.listWrites(migration, row);
   }
 
+  /** Unlike {@link #addWrites}, it also adds a write that the first run had. */
+  void addReplacedWrite(RowId row, Cell write) {
+    missedEdits.listReplacedWrite(
+        migration, new Row(row.tableId(), RowState.ofUpdate(row.key(), List.of(write))));
+  }
+
   void addPossiblyMissedWrites(Row row) {
     missedEdits.listPossiblyMissedWrites(migration, row);
   }
@@ -83,6 +91,7 @@ final class ListedRows implements AutoCloseable {
   /** Undoes {@link #addCase}, so that the next run examines the case again. */
   void deferCase(RowId row, String description) {
     caseHashes.remove(row.computeHash(description));
+    conflictKeysByCaseHash.remove(row.computeHash(description));
     deferredCaseCount++;
   }
 
@@ -90,9 +99,13 @@ final class ListedRows implements AutoCloseable {
     return deferredCaseCount;
   }
 
-  /** Makes {@link #publishList} remove the conflict of a correction's {@code cell}. */
-  void removeConflict(RowId row, Cell cell) {
-    conflictKeys.add(
+  /**
+   * Makes {@link #publishList} remove the conflict of a correction's {@code cell}, unless the case
+   * with {@code description} is deferred.
+   */
+  void removeConflict(RowId row, Cell cell, String description) {
+    conflictKeysByCaseHash.put(
+        row.computeHash(description),
         new Object[] {
           row.tableId(), row.key().getBytes(), cell.columnId(), cell.timestamp().clock()
         });
@@ -103,11 +116,13 @@ final class ListedRows implements AutoCloseable {
     Database database = replica.getDatabase();
     caseHashes.forEach(
         hash -> new LateEditQueue(database).recordExamined(migration.getVersion(), hash));
-    conflictKeys.forEach(
-        key ->
-            database.execute(
-                "DELETE FROM _syncline_conflict WHERE (table_id, row_key, column_id, clock) = (?, ?, ?, ?)",
-                key));
+    conflictKeysByCaseHash
+        .values()
+        .forEach(
+            key ->
+                database.execute(
+                    "DELETE FROM _syncline_conflict WHERE (table_id, row_key, column_id, clock) = (?, ?, ?, ?)",
+                    key));
     ReplicaSchema schema = replica.getSchema();
     new MissedEditStore(replica.getDatabase(), replica.getSiteId(), schema.getClock())
         .publishList(list, schema.findMigration(schema.getVersion()).orElseThrow());

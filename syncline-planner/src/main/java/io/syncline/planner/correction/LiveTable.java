@@ -25,6 +25,7 @@ import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -69,6 +70,24 @@ final class LiveTable implements AutoCloseable {
 
   Table getTable() {
     return table;
+  }
+
+  /**
+   * Returns the live column of {@code table} that has the values of {@code columnId}. A transform
+   * gives each column that it reads a new id.
+   */
+  static Optional<Column> findUnchangedColumn(Table table, int columnId) {
+    Column column = table.getColumn(columnId);
+    return !column.isDropped()
+        ? Optional.of(column)
+        : table.getColumns().stream()
+            .filter(
+                copy ->
+                    table.getLineage().isExactCopy(copy.id())
+                        && table.getLineage().replaces(copy.id(), columnId)
+                        && copy.getSources().get(0).columnId() == columnId)
+            .flatMap(copy -> findUnchangedColumn(table, copy.id()).stream())
+            .findFirst();
   }
 
   /** Returns the case-folded names of the columns that an INSERT fills, in their order. */

@@ -244,7 +244,7 @@ final class WriteCandidates {
           && isLate(insertTime)
           && original.isEmpty()
           && expected.isEmpty()
-          && (!table.isDropped() || !table.getConsumedColumnIds().isEmpty())
+          && (!table.isDropped() || table.isConsumed(WHOLE_ROW))
           && position.isAfter(start)
           && !isListed(WHOLE_ROW, insertTime)) {
         insertCandidate(position, WHOLE_ROW, Value.NULL, /* isNullable= */ true, Value.NULL);

@@ -112,6 +112,7 @@ public final class MissedEditStore {
         .anyMatch(
             batch -> !batch.isEnvelope() && !Migration.isReservedSiteId(batch.header().siteId()))) {
       new LateEditQueue(database).countMerge();
+      new MaskedWrites(database).recordBatches(batches, history, clock.getEpochMillis());
     }
     for (int version = history.getLatestVersion();
         version >= Math.max(1, oldestVersion);
@@ -146,6 +147,15 @@ public final class MissedEditStore {
     store.storeMissedEdits(
         migration.getCatalog().getTable(row.tableId()),
         selectLateWrites(migration, row.state()),
+        migration.getVersion(),
+        clock.getEpochMillis());
+  }
+
+  /** Lists the writes of {@code row}, late or not, which a late edit has replaced unseen. */
+  public void listReplacedWrite(Migration migration, LateEditQueue.Row row) {
+    store.storeMissedEdits(
+        migration.getCatalog().getTable(row.tableId()),
+        row.state(),
         migration.getVersion(),
         clock.getEpochMillis());
   }

@@ -28,7 +28,7 @@ final class CorrectedLosses {
   boolean isCorrected(Timestamp writeTime, Loss loss, RowState merged) {
     Timestamp deleteTime = merged.deleteTime();
     Timestamp insertTime = merged.insertTime();
-    if (loss.kind() != Conflict.Kind.DELETED || deleteTime == null) {
+    if (deleteTime == null) {
       return false;
     }
     boolean isDeleteUndone =
@@ -37,6 +37,10 @@ final class CorrectedLosses {
             && Migration.isReservedSiteId(insertTime.siteId())
             && Migration.isReservedSiteId(deleteTime.siteId())
             && insertTime.siteId() != Migration.RESIDUAL_SITE_ID;
+    if (loss.kind() != Conflict.Kind.DELETED) {
+      // Headquarters restores or lists each write that the undone DELETE has erased.
+      return isDeleteUndone && deleteTime.equals(loss.winnerTime());
+    }
     return isDeleteUndone
         || isRowOfCorrectedMigration(deleteTime)
         || isRowOfCorrectedMigration(writeTime);

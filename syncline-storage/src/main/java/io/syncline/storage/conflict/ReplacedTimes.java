@@ -71,7 +71,7 @@ public final class ReplacedTimes {
   }
 
   /** Returns whether {@code time} follows every write that the edit can have replaced. */
-  private static boolean isLaterThanSeen(
+  public static boolean isLaterThanSeen(
       Timestamp time, Timestamp replacedTime, Timestamp editTime) {
     return ReplacedTime.hasHorizon(replacedTime)
         ? time.getEpochMillis() >= ReplacedTime.getMaxHorizonMillis(replacedTime, editTime)

@@ -1,0 +1,181 @@
+package io.syncline.storage.batch;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.SchemaHistory;
+import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * Keeps, at headquarters, the writes on the new schema of a corrected migration of which a row
+ * clock can lose every trace, although corrections must yield to them:
+ *
+ * <ul>
+ *   <li>A DELETE, which a late DELETE replaces if that is dated later.
+ *   <li>A cell that precedes a late INSERT of its row. A correction's DELETE must follow that
+ *       INSERT, so it erases the cell.
+ * </ul>
+ */
+public final class MaskedWrites {
+  private static final int LATE_INSERT_COLUMN_ID = -1;
+  private static final int DELETE_COLUMN_ID = 0;
+  private static final String PURGED_CLOCK_NAME = "masked_write_purged_clock";
+
+  private final Database database;
+
+  public MaskedWrites(Database database) {
+    this.database = database;
+  }
+
+  public static void createTable(Database database) {
+    database.executeScript(
+        """
+        CREATE TABLE IF NOT EXISTS _syncline_masked_write(table_id INTEGER NOT NULL, column_id INTEGER NOT NULL,
+          row_key BLOB NOT NULL, clock INTEGER NOT NULL, site_id INTEGER NOT NULL, value,
+          PRIMARY KEY(table_id, column_id, row_key, clock, site_id)) WITHOUT ROWID""");
+  }
+
+  /** Call for the {@code batches} of each merge or seal, in its transaction. */
+  void recordBatches(List<Batch> batches, SchemaHistory history, long nowMillis) {
+    List<Migration> migrations = new ArrayList<>();
+    for (int version = history.getLatestVersion(); version > 0; version--) {
+      Migration migration = history.findMigration(version).orElseThrow();
+      if (nowMillis - migration.getHeader().createdAtMillis()
+          >= Migration.CORRECTION_PERIOD.toMillis()) {
+        break;
+      } else if (migration.isCorrectedAt(nowMillis)) {
+        migrations.add(migration);
+      }
+    }
+    purgeWrites(
+        migrations.stream()
+            .mapToLong(migration -> migration.getResidualEffects().clock())
+            .min()
+            .orElse(Long.MAX_VALUE));
+    if (!migrations.isEmpty()) {
+      batches.stream()
+          .filter(batch -> !batch.isEnvelope())
+          .filter(batch -> !Migration.isReservedSiteId(batch.header().siteId()))
+          .sorted(Comparator.comparingInt(batch -> batch.header().schemaVersion()))
+          .forEach(batch -> recordBatch(batch, migrations));
+    }
+  }
+
+  /** Every write on the new schema of a migration follows that migration's clock. */
+  private void purgeWrites(long maxClock) {
+    Metadata metadata = new Metadata(database);
+    if (metadata.getLong(PURGED_CLOCK_NAME) != maxClock
+        && database.queryLong("SELECT 1 FROM _syncline_masked_write") != 0) {
+      database.execute("DELETE FROM _syncline_masked_write WHERE clock <= ?", maxClock);
+      metadata.setValue(PURGED_CLOCK_NAME, maxClock);
+    }
+  }
+
+  private void recordBatch(Batch batch, List<Migration> migrations) {
+    Map<Integer, Long> lateClocksByTableId = new HashMap<>();
+    Map<Integer, Boolean> hasLateInsertsByTableId = new HashMap<>();
+    for (Migration migration : migrations) {
+      for (int tableId : listTableIds(migration)) {
+        if (batch.header().schemaVersion() >= migration.getVersion()) {
+          hasLateInsertsByTableId.computeIfAbsent(tableId, this::hasLateInserts);
+        } else {
+          lateClocksByTableId.merge(tableId, migration.getResidualEffects().clock(), Math::min);
+        }
+      }
+    }
+    batch.forEachRow(
+        (tableId, row) -> {
+          Boolean hasLateInserts = hasLateInsertsByTableId.get(tableId);
+          if (hasLateInserts != null) {
+            recordNewWrites(tableId, row, hasLateInserts);
+          }
+          Timestamp insertTime = row.isVisible() ? row.insertTime() : null;
+          if (insertTime != null
+              && insertTime.clock() > lateClocksByTableId.getOrDefault(tableId, Long.MAX_VALUE)) {
+            insertWrite(
+                tableId, row.key(), new Cell(LATE_INSERT_COLUMN_ID, insertTime, Value.NULL));
+          }
+        });
+  }
+
+  private static List<Integer> listTableIds(Migration migration) {
+    return migration.getResidualEffects().tables().stream().map(use -> use.tableId()).toList();
+  }
+
+  private boolean hasLateInserts(int tableId) {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_masked_write WHERE table_id = ? AND column_id = ?",
+            tableId,
+            LATE_INSERT_COLUMN_ID)
+        != 0;
+  }
+
+  private void recordNewWrites(int tableId, RowState row, boolean hasLateInserts) {
+    Timestamp deleteTime = row.deleteTime();
+    if (deleteTime != null) {
+      insertWrite(tableId, row.key(), new Cell(DELETE_COLUMN_ID, deleteTime, Value.NULL));
+    }
+    if (hasLateInserts && !row.cells().isEmpty()) {
+      long insertClock =
+          database.queryLong(
+              "SELECT max(clock) FROM _syncline_masked_write WHERE table_id = ? AND column_id = ? AND row_key = ?",
+              tableId,
+              LATE_INSERT_COLUMN_ID,
+              row.key().getBytes());
+      row.cells().stream()
+          .filter(cell -> cell.timestamp().clock() <= insertClock)
+          .forEach(cell -> insertWrite(tableId, row.key(), cell));
+    }
+  }
+
+  private void insertWrite(int tableId, RowKey key, Cell cell) {
+    database.execute(
+        "INSERT OR IGNORE INTO _syncline_masked_write VALUES (?, ?, ?, ?, ?, ?)",
+        tableId,
+        cell.columnId(),
+        key.getBytes(),
+        cell.timestamp().clock(),
+        cell.timestamp().siteId(),
+        cell.requireValue());
+  }
+
+  /** Returns the times of the recorded DELETEs of a row, in ascending order. */
+  public List<Timestamp> listDeleteTimes(int tableId, RowKey key) {
+    return database.queryList(
+        "SELECT clock, site_id FROM _syncline_masked_write WHERE table_id = ? AND column_id = ? AND row_key = ? ORDER BY 1, 2",
+        row -> new Timestamp(row.getLong(0), row.getInt(1)),
+        tableId,
+        DELETE_COLUMN_ID,
+        key.getBytes());
+  }
+
+  /** Passes each recorded cell of {@code tableId} with the key of its row. */
+  public void forEachCell(int tableId, BiConsumer<RowKey, Cell> consumer) {
+    database.forEachRow(
+        "SELECT row_key, column_id, clock, site_id, value FROM _syncline_masked_write WHERE table_id = ? AND column_id > ?",
+        row ->
+            consumer.accept(
+                RowKey.fromBytes(row.getBytes(0)),
+                new Cell(
+                    row.getInt(1), new Timestamp(row.getLong(2), row.getInt(3)), row.getValue(4))),
+        tableId,
+        DELETE_COLUMN_ID);
+  }
+
+  /** Removes everything, from a copy that is not headquarters. */
+  void clear() {
+    database.execute("DELETE FROM _syncline_masked_write");
+    database.execute("DELETE FROM _syncline_meta WHERE name = ?", PURGED_CLOCK_NAME);
+  }
+}
