@@ -12,7 +12,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.migrations import count_listed_edits, wait_for_corrections
-from fleet import Fleet, check_equal, run_scenario
+from fleet import HEADQUARTERS, Fleet, check_equal, run_scenario
 
 SCHEMA_SQL = """
 CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, hours INTEGER);
