@@ -20,6 +20,31 @@ from alembic.script import Script, ScriptDirectory
 PARAMETER_PATTERN = re.compile(r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?\*/|\?""", re.DOTALL)
 TABLE_ACTIONS = (sqlite3.SQLITE_CREATE_TABLE, sqlite3.SQLITE_INSERT, sqlite3.SQLITE_READ, sqlite3.SQLITE_UPDATE)
 VERSION_TABLE = "alembic_version"
+STATE_FUNCTIONS = ("last_insert_rowid", "changes", "total_changes")
+# Python gets this for every generated key. Its first digits also identify a key that was computed from it.
+PLACEHOLDER_KEY = 7_340_918_265_500_000_000
+PLACEHOLDER_PREFIX = str(PLACEHOLDER_KEY)[:10]
+# Alembic's connection has SQLite's default, while `syncline migrate` enforces foreign keys.
+FILE_HEADER = "PRAGMA foreign_keys = OFF;\n"
+
+
+class PlaceholderCursor(sqlite3.Cursor):
+    lastrowid = PLACEHOLDER_KEY
+
+
+class PlaceholderConnection(sqlite3.Connection):
+    def cursor(self, factory: Any = PlaceholderCursor) -> sqlite3.Cursor:
+        return super().cursor(factory)
+
+
+def get_library_row_count(result: sqlalchemy.engine.CursorResult) -> int:
+    """Replaces `CursorResult.rowcount`, which only Alembic and SQLAlchemy may read."""
+    if sys._getframe(1).f_globals["__name__"].split(".")[0] not in ("alembic", "sqlalchemy"):
+        raise util.CommandError(
+            "a revision reads rowcount, and the recorded database is empty.\n"
+            "Write the condition in SQL, such as INSERT ... SELECT ... WHERE NOT EXISTS."
+        )
+    return result.context.rowcount
 
 
 def format_literal(value: object) -> str:
@@ -50,9 +75,11 @@ class StatementRecorder:
         self.table_names.clear()
         cursor.connection.set_authorizer(self.record_table)
 
-    def record_table(self, action: int, name: str, *_: str | None) -> int:
+    def record_table(self, action: int, name: str, function_name: str | None, *_: str | None) -> int:
         if action in TABLE_ACTIONS and not name.startswith(("sqlite_", "pragma_")):
             self.table_names.add(name)
+        elif action == sqlite3.SQLITE_FUNCTION and function_name in STATE_FUNCTIONS:
+            self.table_names.add(function_name)  # Its result depends on the rows, as a table's does.
         return sqlite3.SQLITE_OK
 
     def record_statement(
@@ -61,9 +88,13 @@ class StatementRecorder:
         if VERSION_TABLE in self.table_names or re.match(r"PRAGMA \w+\.\w+_(x?info|list)\(", statement):
             return
         if cursor.description is None:
-            self.statements += [
-                bind_parameters(statement.strip(), row) for row in (parameters if executemany else [parameters])
-            ]
+            for row in parameters if executemany else [parameters]:
+                self.statements.append(bind_parameters(statement.strip(), row))
+                if PLACEHOLDER_PREFIX in self.statements[-1]:
+                    raise util.CommandError(
+                        f"a revision uses a key that the empty recorded database has generated: {statement}\n"
+                        "Select the key with a subquery, or give the inserted row an explicit key."
+                    )
         elif self.table_names:
             raise util.CommandError(
                 f"a revision reads rows into Python, and the recorded database is empty: {statement}\n"
@@ -81,7 +112,10 @@ def list_revisions(config: Config) -> list[Script]:
 
 def record_revisions(config: Config, scratch_file: Path) -> dict[str, str]:
     """Return the SQL of each revision by file name. The nth revision is schema version n."""
-    engine = sqlalchemy.create_engine(f"sqlite:///{scratch_file}", poolclass=sqlalchemy.pool.NullPool)
+    engine = sqlalchemy.create_engine(
+        f"sqlite:///{scratch_file}", poolclass=sqlalchemy.pool.NullPool, connect_args={"factory": PlaceholderConnection}
+    )
+    sqlalchemy.engine.CursorResult.rowcount = property(get_library_row_count)
     config.attributes["engine"] = engine
     recorder = StatementRecorder(engine)
     sql_by_name = {}
@@ -89,7 +123,7 @@ def record_revisions(config: Config, scratch_file: Path) -> dict[str, str]:
         recorder.statements.clear()
         command.upgrade(config, revision.revision)
         # A statement can end with a comment, so the semicolon has its own line.
-        sql_by_name[f"V{version}__{Path(revision.path).stem}.sql"] = "".join(
+        sql_by_name[f"V{version}__{Path(revision.path).stem}.sql"] = FILE_HEADER + "".join(
             f"{sql}\n;\n" for sql in recorder.statements
         )
     return sql_by_name
