@@ -138,6 +138,7 @@ final class SyncCommand extends SiteCommand {
     }
     try (Replica replica = site.openReplica();
         ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
+      site.applyMigrations(replica); // The round has brought every earlier edit that it can.
       Corrector corrector = new Corrector(replica);
       boolean isDue = corrector.isDue();
       while (corrector.correctLateEdits(BatchLog.of(site::openLog), scratch.path(), () -> {})) {

@@ -7,6 +7,7 @@ import io.syncline.core.migration.Migration;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.planner.plan.MigrationPlan;
 import io.syncline.planner.publish.MigrationDryRun;
+import io.syncline.storage.batch.ShadowInputs;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -190,12 +191,35 @@ class MigrationWorkflowTest extends TwoSiteTest {
     Migration drop = headquarters.publishSql("ALTER TABLE job DROP fax");
 
     try (TestSite restored = new TestSite(backup, 1)) {
+      new ShadowInputs(restored.database).recordRestore(drop.getHeader().createdAtMillis() + 1);
       restored.applyMigrations(List.of(drop));
       try (Database archive =
           Database.openReadOnly(restored.workflow.findArchive(drop).orElseThrow())) {
         assertThat(TestSite.queryRows(archive, "SELECT fax FROM job"))
-            .containsExactlyInAnyOrder("'in backup'", "'in both'", "'after backup'");
+            .containsExactlyInAnyOrder("'in both'", "'after backup'");
+        assertThat(TestSite.queryRows(archive, "SELECT fax FROM syncline_stale_job"))
+            .containsExactly("'in backup'");
       }
+    }
+  }
+
+  @Test
+  void archivesLatestRowsWhenAttemptIsRepeated() {
+    headquarters.publishSql(JOB + "INSERT INTO job VALUES ('j1', 'first'), ('j2', 'in both')");
+    Migration drop =
+        headquarters.preparePlan(headquarters.planSql("drop", "ALTER TABLE job DROP fax"));
+    headquarters.schema.addMigration(drop);
+    new DropArchive(headquarters.schema).writeArchive(drop);
+    headquarters.executeSql("UPDATE job SET fax = 'second' WHERE id = 'j1'");
+
+    headquarters.schema.applyPendingMigrations();
+
+    try (Database archive =
+        Database.openReadOnly(headquarters.workflow.findArchive(drop).orElseThrow())) {
+      assertThat(TestSite.queryRows(archive, "SELECT fax FROM job"))
+          .containsExactlyInAnyOrder("'second'", "'in both'");
+      assertThat(TestSite.queryRows(archive, "SELECT fax FROM syncline_stale_job"))
+          .containsExactly("'first'");
     }
   }
 

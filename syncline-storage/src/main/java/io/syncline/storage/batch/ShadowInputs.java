@@ -201,7 +201,7 @@ public final class ShadowInputs {
    */
   public Map<Integer, Long> getAppliedClocks(Migration migration) {
     Map<Integer, Long> clocks = new AppliedBatches(database).getMaxClocks();
-    if (metadata.getLong(RESTORE_MILLIS) > migration.getHeader().createdAtMillis()
+    if (isRestoredSince(migration)
         && metadata.getLong(REGAINED_CLOCK)
             < migration
                 .getResidualEffects()
@@ -210,6 +210,37 @@ public final class ShadowInputs {
       clocks.put(Migration.AUTHOR_SITE_ID, metadata.getLong(REGAINED_CLOCK));
     }
     return clocks;
+  }
+
+  public boolean isRestoredSince(Migration migration) {
+    return metadata.getLong(RESTORE_MILLIS) > migration.getHeader().createdAtMillis();
+  }
+
+  /**
+   * Returns the {@link #getAppliedClocks} of the sites of which headquarters lacks an edit that it
+   * had when it published {@code migration}.
+   */
+  public Map<Integer, Long> findIncompleteAuthors(Migration migration) {
+    Map<Integer, Long> appliedClocks = getAppliedClocks(migration);
+    Map<Integer, Long> incompleteClocks = new TreeMap<>();
+    migration
+        .getResidualEffects()
+        .appliedClocks()
+        .forEach(
+            (siteId, clock) -> {
+              long appliedClock = appliedClocks.getOrDefault(siteId, 0L);
+              // The dry run has sealed the edits of headquarters only in its copy. Each envelope
+              // and notice after the last edit has raised only the counter.
+              boolean isComplete =
+                  siteId == Migration.AUTHOR_SITE_ID
+                      ? appliedClock >= (clock & ~Timestamp.MAX_COUNTER)
+                          || !isRestoredSince(migration)
+                      : appliedClock >= clock || siteId == Migration.RESIDUAL_SITE_ID;
+              if (!isComplete) {
+                incompleteClocks.put(siteId, appliedClock);
+              }
+            });
+    return incompleteClocks;
   }
 
   /** Records that a run with {@code partCount} queued parts lacked inputs of the first run. */

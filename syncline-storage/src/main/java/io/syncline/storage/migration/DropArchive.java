@@ -19,6 +19,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.pages.sqlite.Statement;
 import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.schema.TableInfo;
 import java.io.IOException;
@@ -92,19 +93,33 @@ public final class DropArchive {
     if (!drops.isEmpty() || !deletions.isEmpty() || !localTables.isEmpty()) {
       writeDurably(
           migration,
-          archive -> {
-            localTables.forEach(name -> copyLocalTable(name, archive));
-            for (DroppedData drop : drops) {
-              boolean deletesRows =
-                  deletions.removeIf(batch -> batch.tableId() == drop.table().getId());
-              copyColumns(
-                  drop.table(),
-                  deletesRows ? drop.table().getLiveColumns() : drop.columns(),
-                  archive);
-            }
-            deletions.forEach(batch -> copyDeletedRows(migration, batch, archive));
-          });
+          archive ->
+              new ArchiveRewrite(archive)
+                  .writeTables(
+                      choosePreference(migration),
+                      () -> {
+                        localTables.forEach(name -> copyLocalTable(name, archive));
+                        for (DroppedData drop : drops) {
+                          boolean deletesRows =
+                              deletions.removeIf(batch -> batch.tableId() == drop.table().getId());
+                          copyColumns(
+                              drop.table(),
+                              deletesRows ? drop.table().getLiveColumns() : drop.columns(),
+                              archive);
+                        }
+                        deletions.forEach(batch -> copyDeletedRows(migration, batch, archive));
+                      }));
     }
+  }
+
+  private ArchiveRewrite.Preference choosePreference(Migration migration) {
+    ShadowInputs inputs = new ShadowInputs(schema.getDatabase());
+    if (!inputs.findIncompleteAuthors(migration).isEmpty()) {
+      return ArchiveRewrite.Preference.ONLY_EXISTING_ROWS;
+    }
+    return inputs.isRestoredSince(migration)
+        ? ArchiveRewrite.Preference.EXISTING_ROWS
+        : ArchiveRewrite.Preference.NEW_ROWS;
   }
 
   /**
@@ -325,8 +340,8 @@ public final class DropArchive {
   }
 
   /**
-   * Adds the rows that the archive lacks; it has some if a restored headquarters repeats the
-   * migration. Its columns are untyped, so values keep their storage class.
+   * Adds the rows that the table lacks. Its columns are untyped, so values keep their storage
+   * class.
    *
    * @param writer inserts the rows into the table whose quoted name it receives
    */

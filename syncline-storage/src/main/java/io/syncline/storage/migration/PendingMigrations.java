@@ -42,6 +42,7 @@ public final class PendingMigrations {
   private long failedSchemaCookie = -1;
   private long retryTimeNanos;
   private boolean awaitsClocks;
+  private int versionLimit = Integer.MAX_VALUE;
 
   /** The migration of the last attempt, if that ended with {@link EarlierEditsNeededException}. */
   private @Nullable Migration migrationAwaitingEdits;
@@ -74,6 +75,16 @@ public final class PendingMigrations {
     while (isProgressing) {
       List<Migration> group = findNextGroup();
       isProgressing = !group.isEmpty() && (tryGroup(group) || (group.size() > 1 && tryEach(group)));
+    }
+  }
+
+  /** Runs {@code work}, during which no migration above {@code version} applies. */
+  public void runWithVersionLimit(int version, Runnable work) {
+    versionLimit = version;
+    try {
+      work.run();
+    } finally {
+      versionLimit = Integer.MAX_VALUE;
     }
   }
 
@@ -124,7 +135,9 @@ public final class PendingMigrations {
   }
 
   private int getTargetVersion() {
-    return Math.min(schema.getLatestVersion(), schema.getPin().orElse(Integer.MAX_VALUE));
+    return Math.min(
+        Math.min(versionLimit, schema.getLatestVersion()),
+        schema.getPin().orElse(Integer.MAX_VALUE));
   }
 
   /**

@@ -63,7 +63,7 @@ public final class ShadowFiles {
 
   boolean needsShadow(Migration migration) {
     return schema.getSiteId() == Migration.AUTHOR_SITE_ID
-        && migration.isCorrectedAt(schema.getClock().getEpochMillis());
+        && migration.getResidualEffects().isCorrectable(); // The clock may be unconfirmed.
   }
 
   /**
@@ -222,7 +222,8 @@ public final class ShadowFiles {
     LateEditQueue queue = new LateEditQueue(schema.getDatabase());
     return !file.equals(getFile(migration))
         || (queue.findGeneration(version).isEmpty()
-            && (queue.hasClosing(version) || !needsShadow(migration)));
+            && (queue.hasClosing(version)
+                || !migration.isCorrectedAt(schema.getClock().getEpochMillis())));
   }
 
   private void deleteAbandonedCopies() {

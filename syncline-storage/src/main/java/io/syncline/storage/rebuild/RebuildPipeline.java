@@ -118,6 +118,12 @@ public final class RebuildPipeline {
     SealedBatches sealed = live.getSealedBatches();
     OwnChain ownChain = live.getDatabase().callInSnapshot(() -> readOwnChain(staged));
     List<Batch> ownBatches = ownChain.unappliedBatches();
+    // The depot has received those in its quarantine, even if the installation then fails.
+    QuarantinedBatchStore held = new QuarantinedBatchStore(staged.getDatabase());
+    List<Batch> undeliveredBatches =
+        ownBatches.stream()
+            .filter(batch -> scope != Scope.ALL_TRANSACTIONS || !held.contains(batch.hash()))
+            .toList();
     staged.mergeBatches(ownBatches, Map.of());
     log.mergeLog(staged, new VersionVector(live.getAppliedVector()));
     AppliedBatches applied = new AppliedBatches(staged.getDatabase());
@@ -146,7 +152,7 @@ public final class RebuildPipeline {
     live.getDatabase()
         .runInTransaction(
             () ->
-                ownBatches.stream()
+                undeliveredBatches.stream()
                     .filter(batch -> subscription.contains(batch.header().getPartitionId()))
                     .forEach(batch -> sealed.clearReceipt(batch.header().sequence())));
   }

@@ -12,9 +12,11 @@ import io.syncline.storage.collection.SnapshotRecovery;
 import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.rebuild.RebuildPipeline;
 import io.syncline.storage.rebuild.load.ReplacementNeededException;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.connection.SnapshotExchange;
@@ -279,7 +281,10 @@ public final class SnapshotCatchUp {
         new SlowDownloadDetector(services.getClock(), progress, exchange::cancelDownload);
     return exchange
         .startDownload(file, canDecline() ? detector : progress, request)
-        .thenCompose(unused -> loadDownload(file, clockCheck, staleCount == MAX_STALE_COUNT))
+        .thenCompose(
+            unused ->
+                loadDownload(
+                    file, link.getPeer().siteId(), clockCheck, staleCount == MAX_STALE_COUNT))
         .exceptionallyCompose(
             failure -> {
               RuntimeException cause = Futures.unwrapFailure(failure);
@@ -382,8 +387,12 @@ public final class SnapshotCatchUp {
   }
 
   private CompletableFuture<Optional<MergeResult>> loadDownload(
-      Path file, Runnable clockCheck, boolean isLastAttempt) {
+      Path file, int senderId, Runnable clockCheck, boolean isLastAttempt) {
     boolean canDecline = canDecline();
+    boolean isOldestDepot =
+        services.getControl().getView().getDepots().stream()
+            .map(depot -> depot.identity().siteId())
+            .noneMatch(siteId -> siteId != SiteIdentity.HEADQUARTERS_SITE_ID && siteId < senderId);
     isFirstSnapshot = false;
     return services
         .getLog()
@@ -393,7 +402,8 @@ public final class SnapshotCatchUp {
                 loadFile(
                     file,
                     replica ->
-                        mergeOrReplace(replica, file, canDecline, isLastAttempt, clockCheck)));
+                        mergeOrReplace(
+                            replica, file, canDecline, isLastAttempt, isOldestDepot, clockCheck)));
   }
 
   private CompletableFuture<Optional<MergeResult>> loadFile(
@@ -417,7 +427,12 @@ public final class SnapshotCatchUp {
   }
 
   private Optional<MergeResult> mergeOrReplace(
-      Replica replica, Path file, boolean canDecline, boolean isLastAttempt, Runnable clockCheck) {
+      Replica replica,
+      Path file,
+      boolean canDecline,
+      boolean isLastAttempt,
+      boolean isOldestDepot,
+      Runnable clockCheck) {
     if (!SubscriptionCopier.readSubscription(file).equals(replica.getSubscription())) {
       return replaceContents(replica, file, canDecline, clockCheck);
     }
@@ -426,10 +441,16 @@ public final class SnapshotCatchUp {
           ? NonBlockingSnapshotMerge.tryMergeSnapshot(replica, file, services.getClock())
           : Optional.of(replica.mergeSnapshot(file));
     } catch (ReplacementNeededException e) {
-      if (isLastAttempt
-          && services.getSite().getIdentity().role() == Role.HEADQUARTERS
-          && SnapshotRecovery.excludesSealedBatch(file, replica.getDatabase())) {
-        // The depot awaits row clocks from headquarters, which has lost them in a restore.
+      // A replacement would delete old row clocks that no other depot can supply.
+      boolean hasLongestHistory =
+          isOldestDepot
+              && GarbageCollectionHorizon.readHorizon(replica.getDatabase()).clock() == 0
+              && ReplicaSchema.readVersion(file) == replica.getSchema().getVersion();
+      // Or the depot awaits row clocks from headquarters, which has lost them in a restore.
+      if (services.getSite().getIdentity().role() == Role.HEADQUARTERS
+          && (hasLongestHistory
+              || (isLastAttempt
+                  && SnapshotRecovery.excludesSealedBatch(file, replica.getDatabase())))) {
         SnapshotRecovery.dateCollectedEdits(
             file, replica.getDatabase(), replica.getOutbox(), replica.getSchema().getCatalog());
         return Optional.of(replica.mergeSnapshot(file));

@@ -4,7 +4,9 @@ import io.syncline.core.migration.Migration;
 import io.syncline.planner.correction.BatchLog;
 import io.syncline.planner.correction.Corrector;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.runtime.Futures;
@@ -39,8 +41,10 @@ final class CorrectionTask {
 
   /**
    * Call while the depot serves. Its local writer runs once it has caught up with its neighbors.
+   *
+   * @param allowsRetention whether the clock is fit to end a correction period
    */
-  void runHeartbeat() {
+  void runHeartbeat(boolean allowsRetention) {
     if (services.getSiteId() != Migration.AUTHOR_SITE_ID
         || isRunning
         || !localWriter.isRunning()
@@ -55,7 +59,10 @@ final class CorrectionTask {
             .getReplica()
             .submit(
                 replica ->
-                    canReview ? new Corrector(replica).isDue() : new Corrector(replica).isRunDue())
+                    (allowsRetention || !hasExpiredShadow(replica))
+                        && (canReview
+                            ? new Corrector(replica).isDue()
+                            : new Corrector(replica).isRunDue()))
             .thenCompose(
                 isDue -> isDue ? correctLateEdits() : CompletableFuture.completedFuture(false)),
         hasRun -> {
@@ -72,6 +79,15 @@ final class CorrectionTask {
           problem = "cannot correct late edits: " + failure.getMessage();
           retryUptimeMillis = services.getClock().getUptime().millis() + RETRY_DELAY_MILLIS;
         });
+  }
+
+  private static boolean hasExpiredShadow(Replica replica) {
+    ReplicaSchema schema = replica.getSchema();
+    LateEditQueue queue = new LateEditQueue(replica.getDatabase());
+    return queue.listVersions().stream()
+        .filter(version -> queue.findGeneration(version).isPresent())
+        .map(version -> schema.findMigration(version).orElseThrow())
+        .anyMatch(migration -> !migration.isCorrectedAt(schema.getClock().getEpochMillis()));
   }
 
   /** Returns why the last run failed, or null if it did not. */

@@ -356,7 +356,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     services.getApplier().requestStep();
     statistics.measureLog(statsPublisher::requestRun);
     if (readiness.getUnavailableReason() == null) {
-      correctionTask.runHeartbeat();
+      correctionTask.runHeartbeat(clockMonitor.allowsRetention());
     }
     if (readiness.getUnavailableReason() == null && clockMonitor.allowsRetention()) {
       retention.runHeartbeat();

@@ -39,6 +39,7 @@ final class MergeLoop implements AutoCloseable {
   /** Streams whose next batch this release cannot read, and why. The other streams go on. */
   private final Map<Long, UnreadableBatch> blockedStreams = new TreeMap<>();
 
+  private final MigrationDelay migrationDelay;
   private @Nullable StreamLog log;
   private @Nullable FleetView installedView;
   private boolean isReplayTurn;
@@ -76,12 +77,13 @@ final class MergeLoop implements AutoCloseable {
   MergeLoop(Site site, Supplier<StreamLog> logOpener) {
     this.site = site;
     this.logOpener = logOpener;
+    migrationDelay = new MigrationDelay(site.getClock());
   }
 
   /** Runs the pending migrations and one transaction; a merge only if {@code canMerge}. */
   Step runStep(Replica replica, boolean canMerge) {
     installControlRecords(replica);
-    replica.applyPendingMigrations();
+    migrationDelay.applyDueMigrations(replica);
     if (!replica.getSchema().findDrift().isEmpty()) {
       return createStep(replica, new MergeResult(), 0, List.of());
     }
