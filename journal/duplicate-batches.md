@@ -21,5 +21,5 @@ Four cases can leave a gap before the applied end of a segment, or fork one:
 | A restore carries own batches over without their predecessors | An own batch must still be in `_syncline_sealed` |
 | A running virtual machine is copied | Each connection starts a segment |
 
-Without a proof the batch applies again, as before. That remains so below feature level 4, after 256 later segments, and after 35 idle days of
+Without a proof the batch applies again, as before. That remains so below feature level 4, and after 256 later segments of
 the author. Such a duplicate can still be listed as dropped, but it no longer holds anything.

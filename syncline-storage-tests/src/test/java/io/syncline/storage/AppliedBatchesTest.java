@@ -94,7 +94,8 @@ class AppliedBatchesTest {
     applied.trimIdleChains(
         reader.getSiteId(), fleet.getEpochMillis() + Duration.ofDays(36).toMillis());
 
-    assertThat(reader.getDatabase().queryLong(SELECT_SIZE)).isLessThan(50);
+    // One entry, and the three segments of one process.
+    assertThat(reader.getDatabase().queryLong(SELECT_SIZE)).isLessThan(50 + 3 * 9);
     assertThat(applied.getMaxClocks()).isEqualTo(maxClocks);
     assertThat(mergeBatches(reader, batches).getAppliedEditCount()).isZero();
     assertThat(

@@ -113,6 +113,29 @@ class BatchSchedulerTest {
 
   @ParameterizedTest
   @EnumSource(WriterMode.class)
+  void holdsUpdateOfARowThatTheSiteHasFromAnEarlierInsert(WriterMode mode) {
+    fleet.commitBatch(source, "INSERT INTO job VALUES (1, 1, 'new')");
+    Replica reader = fleet.joinFrom(source).setWriterMode(mode);
+    Replica inserter = fleet.joinFrom(source);
+    Batch delete = fleet.commitBatch(source, "DELETE FROM job");
+    ReplicaFixture.mergeBatches(inserter, delete);
+    Batch insert = fleet.commitBatch(inserter, "INSERT INTO job VALUES (1, 2, 'new')");
+    Batch update =
+        fleet.commitBatch(
+            fleet.joinFrom(inserter),
+            "UPDATE job SET state = 'done'; INSERT INTO ledger VALUES (1)");
+
+    for (Batch batch : List.of(update, delete, insert)) {
+      assertThat(readLedger(reader)).isEmpty();
+      ReplicaFixture.mergeBatches(reader, batch);
+      reader.replayBatches();
+    }
+    assertThat(readLedger(reader)).containsExactly(1);
+    assertThat(readInsertIds(reader, "state = 'done'")).isEqualTo(Map.of(1, 2));
+  }
+
+  @ParameterizedTest
+  @EnumSource(WriterMode.class)
   void commitsLateBatchWithTheUpdateAndTheReleaseThatNeedIt(WriterMode mode) {
     insertJob(headquarters, 1, 0);
     Replica late = fleet.joinFrom(source);

@@ -113,7 +113,7 @@ class ForkedChainTest {
     assertAllBatchesAreApplied();
   }
 
-  /** Neither 257 segments nor 36 idle days leave the reader a record of the fork's origin. */
+  /** After 257 segments the reader has no record of the fork's origin. It keeps one while idle. */
   @ParameterizedTest
   @CsvSource({"255, 0, false", "257, 0, true", "257, 0, false", "3, 36, true", "3, 36, false"})
   void holdsSuccessorOfABatchInTransit(int restartCount, int idleDayCount, boolean hasReceipt) {
@@ -138,7 +138,7 @@ class ForkedChainTest {
     assertThat(reader.getStatus().quarantinedEditCount()).isOne();
 
     deliverBatch(first);
-    if (!hasReceipt && restartCount != 255) {
+    if (!hasReceipt && restartCount == 257) {
       assertThat(reader.getStatus().quarantinedEditCount()).isEqualTo(2);
       awaitCompleteness(fleet::getEpochMillis);
     }

@@ -241,7 +241,7 @@ public final class AppliedBatches {
   }
 
   /**
-   * Keeps only the latest batch, about 45 bytes, of each site other than {@code ownSiteId} that has
+   * Keeps only the latest batch and the segments of each site other than {@code ownSiteId} that has
    * not written for 35 days. A forked chain stays, because any of its branches can continue. So
    * does a partitioned one, whose segments identify a repeated part of a group. Runs short
    * transactions, so call it outside one.

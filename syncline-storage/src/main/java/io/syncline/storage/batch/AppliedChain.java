@@ -458,11 +458,9 @@ final class AppliedChain {
     addEntry(batch.toChainHead());
   }
 
-  /** Moves the segments, and all entries but the latest, into the floor. */
+  /** Moves all entries but the latest into the floor. A restored site can continue any segment. */
   void retainLatestEntry() {
     retainEntries(1);
-    encodedSegments = new byte[0];
-    segments = null;
   }
 
   void addEntry(ChainHead entry) {

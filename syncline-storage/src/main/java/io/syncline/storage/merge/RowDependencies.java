@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the INSERTs that the batches of one merge need, because they update a row which the table
- * lacks. Without them only a part of a transaction would show.
+ * lacks, or has from an earlier INSERT. Without them only a part of a transaction would show.
  *
  * <p>Few merges need one, so an instance starts <em>optimistic</em>: it decodes no batch, and
  * checks only the row that a held batch has awaited. The writer must then throw a {@link
@@ -55,6 +55,7 @@ final class RowDependencies {
   private final Map<Hash, List<Dependency>> dependenciesByHash = new HashMap<>();
   private final Map<Integer, Set<Hash>> reportsByAuthorId = new HashMap<>();
   private final Map<Integer, TableRows> rowsByTableId = new HashMap<>();
+  private final Map<Integer, Long> appliedClocksBySiteId = new HashMap<>();
   private final List<Batch> committedBatches = new ArrayList<>();
   private final Set<Hash> committedHashes = new HashSet<>();
   private final Map<Hash, Set<RowReference>> lostRowsByHash = new HashMap<>();
@@ -156,6 +157,7 @@ final class RowDependencies {
   void releaseSnapshot() {
     snapshot = null;
     reportsByAuthorId.clear();
+    appliedClocksBySiteId.clear();
     rowsByTableId.values().forEach(TableRows::close);
     rowsByTableId.clear();
   }
@@ -217,7 +219,13 @@ final class RowDependencies {
         rowsByTableId
             .computeIfAbsent(table.getId(), id -> new TableRows(stores.database, table))
             .containsRow(row.key());
-    if (isStored && deleteClock == 0) {
+    boolean isInsertUnapplied =
+        seen.kind() == SeenInsert.Kind.NAMED
+            && seen.time().siteId() != header.siteId()
+            && seen.time().clock()
+                > appliedClocksBySiteId.computeIfAbsent(
+                    seen.time().siteId(), stores.applied::getMaxClock);
+    if (isStored && deleteClock == 0 && !isInsertUnapplied) {
       return null;
     }
     RowState times =
@@ -225,8 +233,12 @@ final class RowDependencies {
             row.key(),
             state.clocks.findClock(table, row.key()),
             state.hasUnsealedEdits ? stores.unsealedRows.findEdits(table, row.key()) : null);
-    if (times.isVisible() && getClock(times.insertTime()) >= deleteClock) {
-      return null;
+    if ((isStored && deleteClock == 0)
+        || (times.isVisible() && getClock(times.insertTime()) >= deleteClock)) {
+      if (!isInsertUnapplied || !namesLaterInsert(seen, times, state.horizon)) {
+        return null;
+      }
+      events.removeIf(event -> event.clock() < seen.time().clock());
     }
     long minClock = Math.max(deleteClock, getClock(times.deleteTime()));
     events.removeIf(event -> event.clock() <= minClock);
@@ -450,8 +462,16 @@ final class RowDependencies {
       List<RowState> changes,
       @Nullable RowState oldClock,
       RowState newClock,
-      @Nullable RowState unsealedEdits) {
+      @Nullable RowState unsealedEdits,
+      GarbageCollectionHorizon horizon) {
     if (newClock.isVisible()) {
+      for (RowState change : changes) {
+        if (change.insertTime() == null
+            && change.deleteTime() == null
+            && namesLaterInsert(SeenInsert.ofUpdate(change), newClock, horizon)) {
+          return true;
+        }
+      }
       return false;
     }
     RowState times = joinRowTimes(newClock.key(), newClock, unsealedEdits);
@@ -474,6 +494,19 @@ final class RowDependencies {
           .forEach(cell -> missingTimes.remove(cell.timestamp()));
     }
     return !missingTimes.isEmpty() && !times.isVisible();
+  }
+
+  /**
+   * Returns whether {@code row} is an earlier one with the key of the row that an UPDATE has seen.
+   * Its DELETE can be in transit, and would then hide the UPDATE. The INSERTs of migrations and
+   * corrections are backdated, so their time shows no order.
+   */
+  private static boolean namesLaterInsert(
+      SeenInsert seen, RowState row, GarbageCollectionHorizon horizon) {
+    return seen.kind() == SeenInsert.Kind.NAMED
+        && !Migration.isReservedSiteId(seen.time().siteId())
+        && seen.time().clock() >= horizon.clock()
+        && seen.time().clock() > getClock(row.insertTime());
   }
 
   private static RowState joinRowTimes(

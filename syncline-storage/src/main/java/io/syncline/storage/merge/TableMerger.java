@@ -14,6 +14,7 @@ import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.conflict.ReplacedTimes;
 import io.syncline.storage.row.CommitListener;
+import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.row.TableWriter;
@@ -41,6 +42,7 @@ final class TableMerger implements AutoCloseable {
   private final IgnoredWrites ignoredWrites;
   private final BiConsumer<RowState, Cell> ignoredWriteListener;
   private final int siteId;
+  private final GarbageCollectionHorizon horizon;
   private final RowClocks.Cursor clocks;
   private final ConflictDetector conflicts;
   private final PendingUpdates pendingUpdates;
@@ -68,6 +70,7 @@ final class TableMerger implements AutoCloseable {
     ignoredWrites = new IgnoredWrites(table, evaluator);
     this.ignoredWriteListener = ignoredWriteListener;
     siteId = conflictContext.siteId();
+    horizon = GarbageCollectionHorizon.readHorizon(database);
     pendingUpdates = new PendingUpdates(database, internalWriter);
     conflicts = new ConflictDetector(database, table, writer, internalWriter, conflictContext);
     hadShadowedRows = shadowedRows.containsTable(table.getId());
@@ -91,7 +94,7 @@ final class TableMerger implements AutoCloseable {
     RowResolver.Resolution resolution = resolveReceivedRow(change, clock, unsealedEdits);
     if (checksRow
         && RowDependencies.isRowMissing(
-            unfoldedChanges, clock, resolution.clock(), unsealedEdits)) {
+            unfoldedChanges, clock, resolution.clock(), unsealedEdits, horizon)) {
       throw new MissingRowException();
     }
     conflicts.examineReceivedRow(unfoldedChanges, clock, resolution.clock(), unsealedEdits);
