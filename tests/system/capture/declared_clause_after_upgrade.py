@@ -66,7 +66,7 @@ def compare_statements(fleet: Fleet, is_control: bool) -> None:
     fleet.schema_version = 1
     fleet.start_server("hq")
     fleet.publish_migration(
-        "INSERT INTO tag_IGNORE VALUES (5, 'a', NULL), (6, 'c', NULL);"
+        "PRAGMA syncline_corrections = OFF; INSERT INTO tag_IGNORE VALUES (5, 'a', NULL), (6, 'c', NULL);"
         + "".join(
             f"DROP INDEX unique_tag_{action}_name; CREATE UNIQUE INDEX name_{action} ON tag_{action}(name);"
             for action in ACTIONS

@@ -18,7 +18,9 @@ def run_seed_migration(fleet: Fleet, is_control: bool) -> None:
     fleet.launcher = LAUNCHER
     fleet.start_server(HEADQUARTERS)
     verb = "INSERT OR IGNORE" if is_control else "INSERT"
-    (fleet.root / "migrations/V2__seed.sql").write_text(f"{verb} INTO tag VALUES (2, 'a'), (3, 'b');")
+    (fleet.root / "migrations/V2__seed.sql").write_text(
+        f"PRAGMA syncline_corrections = OFF; {verb} INTO tag VALUES (2, 'a'), (3, 'b');"
+    )
     result = fleet.run_command("migrate", HEADQUARTERS, fleet.root / "migrations", "--yes", expected_code=None)
     check_equal(
         fleet.query_rows(HEADQUARTERS, "SELECT * FROM tag ORDER BY id"), [(1, "a"), (3, "b")], f"tag ({result.stderr})"

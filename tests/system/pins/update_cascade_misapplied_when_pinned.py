@@ -16,7 +16,7 @@ CREATE TABLE job(id INTEGER PRIMARY KEY, customer_id INTEGER REFERENCES customer
 INSERT INTO customer VALUES (2, 'Ann'), (3, 'Bob');
 INSERT INTO job VALUES (1, 2);
 """
-RENUMBER_SQL = "UPDATE customer SET id = id - 1;"
+RENUMBER_SQL = "PRAGMA syncline_keys = 'REUSE ON customer'; UPDATE customer SET id = id - 1;"
 CONTROL_SQL = f"PRAGMA foreign_keys = OFF; {RENUMBER_SQL} UPDATE job SET customer_id = (SELECT job.customer_id - 1);"
 
 

@@ -7,7 +7,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 
-from fleet import HEADQUARTERS, Fleet, SetupError, wait_until
+from fleet import HEADQUARTERS, Fleet, SetupError, check_equal, check_true, wait_until
 
 VERSION_QUERY = "SELECT schema_version FROM syncline_status"
 UNCORRECTED_COUNT_QUERY = "SELECT uncorrected_edit_count FROM syncline_status"
@@ -48,6 +48,21 @@ def write_migration(fleet: Fleet, sql: str) -> None:
     """Write the next migration file without publishing it."""
     fleet.schema_version += 1
     (fleet.root / f"migrations/V{fleet.schema_version}__change.sql").write_text(sql)
+
+
+def check_migration_refused(fleet: Fleet, sql: str, expected_text: str) -> None:
+    """Check that `migrate` exits with 1 and prints `expected_text` for `sql`, then remove the file."""
+    write_migration(fleet, sql)
+    result = subprocess.run(
+        [fleet.launcher, "migrate", fleet.root / HEADQUARTERS, fleet.root / "migrations", "--yes"],
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    (fleet.root / f"migrations/V{fleet.schema_version}__change.sql").unlink()
+    fleet.schema_version -= 1
+    check_true(result.returncode == 1 and expected_text in result.stderr, f"migrate does not refuse the file: {result}")
+    check_equal(fleet.query_rows(HEADQUARTERS, VERSION_QUERY), [(fleet.schema_version,)], "version after the refusal")
 
 
 @contextlib.contextmanager

@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.isSameName;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.value.Value;
@@ -13,6 +14,7 @@ import io.syncline.planner.plan.ScriptOptions;
 import io.syncline.planner.plan.ScriptOptions.KeyPolicy;
 import io.syncline.storage.capture.KeyLayout;
 import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.report.WriteHistory;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.schema.TableInfo;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -105,6 +108,23 @@ final class HighWaterMarks {
     return marksByTableId.computeIfAbsent(table.getId(), id -> scanKeys(table));
   }
 
+  /** Returns whether {@code table} has a row or a tombstone with the key {@code literalsSql}. */
+  boolean isUsedKey(Table table, String literalsSql) {
+    List<Value> values =
+        database
+            .queryFirst(
+                "SELECT " + literalsSql,
+                row -> IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toList())
+            .orElseThrow();
+    if (values.contains(Value.NULL)) {
+      return false;
+    }
+    RowState row =
+        new WriteHistory(database, replica.getCatalog())
+            .readCurrentRow(table, RowKey.of(table, values));
+    return row.insertTime() != null || row.deleteTime() != null;
+  }
+
   /** Omits very large keys, whose deletion is the way to get keys below 2^53 again. */
   private long scanKeys(Table table) {
     if (!TableInfo.readTable(database, table.getName()).hasRowidAlias()) {
@@ -138,7 +158,7 @@ final class HighWaterMarks {
   /**
    * Returns the table of the previous version that gets the rows of the present {@code tableName}.
    */
-  private Optional<Table> findPreviousTable(String tableName) {
+  Optional<Table> findPreviousTable(String tableName) {
     TableNameHistory.TableNames table = nameHistory.traceTable(tableName);
     List<String> names = table.names();
     Optional<Table> original = findByPreviousName(names.get(0));

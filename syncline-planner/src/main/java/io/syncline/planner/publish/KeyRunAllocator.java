@@ -36,6 +36,7 @@ final class KeyRunAllocator {
   private final Database database;
   private final HighWaterMarks marks;
   private final KeyMarkerTriggers triggers;
+  private final KeyUpdateGuard updateGuard;
   private final Map<List<String>, List<TableInfo>> tablesByTargetNames = new HashMap<>();
 
   /** The largest used key of each table with triggers; sqlite_sequence lags during a statement. */
@@ -47,6 +48,7 @@ final class KeyRunAllocator {
     this.database = database;
     this.marks = marks;
     this.triggers = triggers;
+    updateGuard = new KeyUpdateGuard(database, marks);
     try {
       Function.create(
           database.getConnection(), KeyMarkerTriggers.NEXT_KEY_FUNCTION, new NextKeyFunction());
@@ -57,6 +59,7 @@ final class KeyRunAllocator {
 
   /** Call before {@code entry} runs. */
   void prepareStatement(MigrationScript.Entry entry) {
+    updateGuard.dropTriggers();
     if (entry.getKind().isDefinition()) {
       marks.recordStatement(entry.parsed());
       tablesByTargetNames.clear();
@@ -73,6 +76,7 @@ final class KeyRunAllocator {
                   : List.of(),
               this::findRowidTables)
           .forEach(this::prepareTable);
+      updateGuard.createTriggers(entry.parsed());
     }
   }
 

@@ -51,9 +51,9 @@ class LateEditListingTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "UPDATE customer SET id = id - 1",
-        "UPDATE customer SET rowid = rowid - 1",
-        "UPDATE customer SET id = -id; UPDATE customer SET id = 1 + -id % 3",
+        "PRAGMA syncline_keys = 'REUSE ON customer'; UPDATE customer SET id = id - 1",
+        "PRAGMA syncline_keys = 'REUSE ON customer'; UPDATE customer SET rowid = rowid - 1",
+        "PRAGMA syncline_keys = 'REUSE ON customer'; UPDATE customer SET id = -id; UPDATE customer SET id = 1 + -id % 3",
         CREATE_COPY
             + "INSERT INTO copy SELECT * FROM customer WHERE id <> 2"
             + RENAME_COPY

@@ -40,8 +40,8 @@ class LateEditPropertyTest {
   /** Each # becomes a digit from 1 to 4. */
   private static final List<String> STATEMENTS =
       List.of(
-          "UPDATE t SET id = id - 1",
-          "UPDATE OR REPLACE t SET rowid = # WHERE c# = #",
+          "PRAGMA syncline_keys = 'REUSE ON t'; UPDATE t SET id = id - 1",
+          "PRAGMA syncline_keys = 'REUSE ON t'; UPDATE OR REPLACE t SET rowid = # WHERE c# = #",
           "UPDATE OR REPLACE t SET c# = #",
           "UPDATE OR IGNORE t SET c# = #",
           "UPDATE t SET c3 = c# WHERE c# = #",
