@@ -5,7 +5,8 @@
 set -euo pipefail
 old=$(realpath "$1")
 new=$(realpath "$2")
-declare -A ports=([hq]=${3:-17400} [north]=$((${3:-17400} + 1)) [south]=$((${3:-17400} + 2)))
+first_port=${3:-$((10000 + $$ % 7000 * 3))} # Concurrent runs get different ports, below the ephemeral range.
+declare -A ports=([hq]=$first_port [north]=$((first_port + 1)) [south]=$((first_port + 2)))
 declare -A server_ids
 directory=$(mktemp -d)
 trap 'kill "${server_ids[@]}" || true; wait; rm -rf "$directory"' EXIT
