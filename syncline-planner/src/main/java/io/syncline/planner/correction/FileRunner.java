@@ -6,6 +6,8 @@ import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
@@ -19,6 +21,7 @@ import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +37,7 @@ final class FileRunner {
   private static final String STEP_COUNT_NAME = "run_step_count";
 
   private static final String INVALID_ROW_COUNT_NAME = "run_invalid_row_count";
+  private static final String ORPHAN_COUNT_NAME = "run_orphan_count";
   private static final String OVERSIZED_ROW_COUNT_NAME = "run_oversized_row_count";
 
   /** What a run is for. */
@@ -44,6 +48,12 @@ final class FileRunner {
     /** An experiment, whose statements skip the rows that violate a constraint. */
     IGNORE_CONFLICTS
   }
+
+  /**
+   * @param stepCount the most SQLite instructions of one statement
+   * @param checkedTables the written tables whose foreign keys plain SQLite would have enforced
+   */
+  private record Execution(long stepCount, List<Table> checkedTables) {}
 
   private final Replica replica;
   private final Migration migration;
@@ -84,11 +94,12 @@ final class FileRunner {
       StoredKeys storedKeys = new StoredKeys(database, key -> isKeyOfOtherVersion(live, key));
       RunKeys keys = new RunKeys(database, storedKeys);
       database.runInTransaction(storedKeys::startExecution);
-      long stepCount = executeFile(shadow, resultFile, keys, mode);
+      Execution execution = executeFile(shadow, resultFile, keys, mode);
       Map<Integer, Map<Long, Long>> renaming;
       try (Database result = Database.open(resultFile, clock)) {
         if (mode != Mode.IGNORE_CONFLICTS) {
           checkResult(database, result, mode == Mode.BASELINE);
+          checkOrphans(shadow, result, execution.checkedTables, mode == Mode.BASELINE);
         }
         renaming =
             database.callInTransaction(
@@ -99,7 +110,7 @@ final class FileRunner {
       if (!renaming.isEmpty() && !renameKeys(shadow, resultFile, keys, renaming, mode)) {
         database.runInTransaction(keys::keepNaturalKeys);
       }
-      new Metadata(database).setValue(STEP_COUNT_NAME, stepCount);
+      new Metadata(database).setValue(STEP_COUNT_NAME, execution.stepCount);
       return Optional.empty();
     } catch (StorageException e) {
       throw e; // The run reports the failure of a statement with another type.
@@ -108,15 +119,25 @@ final class FileRunner {
     }
   }
 
-  /** Returns the most SQLite instructions of one statement. */
-  private long executeFile(Replica shadow, Path resultFile, RunKeys keys, Mode mode) {
+  private Execution executeFile(Replica shadow, Path resultFile, RunKeys keys, Mode mode) {
     Database database = shadow.getDatabase();
     long stepCount = Math.max(recipe.stepCount(), new Metadata(database).getLong(STEP_COUNT_NAME));
     try (PlainScriptRun run =
-        PlainScriptRun.prepareRun(shadow.getSchema(), script, migration, resultFile)) {
+        PlainScriptRun.prepareRun(
+            shadow.getSchema(),
+            script,
+            migration,
+            resultFile,
+            copy ->
+                LateRowOrder.assignRowids(
+                    copy, shadow.getSchema().getCatalog(), migration.getResidualEffects()))) {
       run.makeRepeatable(recipe.seed(), keys, recipe.identityVersion());
       database.runInTransaction(() -> run.runAgain(mode == Mode.IGNORE_CONFLICTS, stepCount));
-      return run.getMaxStepCount();
+      return new Execution(
+          run.getMaxStepCount(),
+          script.writtenTables().stream()
+              .filter(table -> run.hasEnforcedReferencesTo(table.getName()))
+              .toList());
     }
   }
 
@@ -135,7 +156,7 @@ final class FileRunner {
           RowReader rows = new RowReader(database, migration.getCatalog())) {
         RenamedResult renamed = new RenamedResult(migration, recipe, natural, rows, renaming);
         if (!renamed.repairReferences()
-            || !(renamed.hasReference() || keys.renamesAssignedKeys())) {
+            || !(renamed.hasReference() || keys.renamesSurrogateKeys())) {
           return false;
         }
       }
@@ -172,6 +193,19 @@ final class FileRunner {
         new LateEditQueue(shadow).findGeneration(migration.getVersion()).orElse(0L) > 0;
     checkCount(shadow, INVALID_ROW_COUNT_NAME, invalidRows, isBaseline && isCorrected);
     checkCount(shadow, OVERSIZED_ROW_COUNT_NAME, oversizedRows, isBaseline);
+  }
+
+  /** A merge can leave orphans, but in plain SQLite a file that causes one fails. */
+  private void checkOrphans(
+      Replica shadow, Database result, List<Table> parents, boolean isBaseline) {
+    Catalog previous = shadow.getSchema().getCatalog();
+    InvalidRows orphans = new InvalidRows(result);
+    result.execute("ATTACH ? AS previous", Database.toUri(shadow.getDatabase().getFile()));
+    parents.stream()
+        .filter(table -> table.getCreatedVersion() < migration.getVersion())
+        .forEach(table -> orphans.addOrphans(table, "previous", previous.getTable(table.getId())));
+    result.executeScript("DETACH previous");
+    checkCount(shadow.getDatabase(), ORPHAN_COUNT_NAME, orphans, isBaseline);
   }
 
   private static void checkCount(Database shadow, String name, InvalidRows rows, boolean canRise) {

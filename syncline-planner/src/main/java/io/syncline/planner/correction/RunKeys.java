@@ -57,7 +57,7 @@ final class RunKeys implements RowKeySource {
     }
   }
 
-  private record NaturalKey(long value, boolean isComputed) {}
+  private record NaturalKey(long value, boolean isComputed, boolean isSurrogate) {}
 
   /** {@code shadow} has the rows on which the file runs. Each method needs a transaction on it. */
   RunKeys(Database shadow, StoredKeys storedKeys) {
@@ -96,16 +96,16 @@ final class RunKeys implements RowKeySource {
     if (key == null) {
       long maxKey = run.queryLong("SELECT max(_rowid_) FROM " + quoteIdentifier(tableName));
       keys.lastAssignedKey = Math.max(storedKey, Math.max(maxKey, keys.lastAssignedKey) + 1);
-      key = new NaturalKey(keys.lastAssignedKey, false);
+      key = new NaturalKey(keys.lastAssignedKey, false, true);
       keys.addKey(identity, key);
     }
     return OptionalLong.of(key.value);
   }
 
   @Override
-  public long chooseKey(String tableName, long identity, long computedKey) {
+  public long chooseKey(String tableName, long identity, long computedKey, boolean isSurrogate) {
     if (renamedKeys.isEmpty()) {
-      getKeys(tableName).addKey(identity, new NaturalKey(computedKey, true));
+      getKeys(tableName).addKey(identity, new NaturalKey(computedKey, true, isSurrogate));
     }
     return renamedKeys.getOrDefault(identity, computedKey);
   }
@@ -129,7 +129,7 @@ final class RunKeys implements RowKeySource {
               .removeIf(
                   key ->
                       !StoredKeys.containsKey(result, name, key.value)
-                          || (key.isComputed
+                          || (!key.isSurrogate
                               && hasPreviousRows
                               && StoredKeys.containsKey(shadow, name, key.value)));
           keys.identitiesByKey.values().retainAll(keys.keysByIdentity.keySet());
@@ -176,11 +176,13 @@ final class RunKeys implements RowKeySource {
     return key;
   }
 
-  /** Returns whether a row that {@link #chooseRenaming} renames has a key that SQLite assigns. */
-  boolean renamesAssignedKeys() {
+  /**
+   * Returns whether a row that {@link #chooseRenaming} renames has a key that names no source row.
+   */
+  boolean renamesSurrogateKeys() {
     return keysByTableName.values().stream()
         .flatMap(keys -> keys.keysByIdentity.entrySet().stream())
-        .anyMatch(entry -> !entry.getValue().isComputed && renamedKeys.containsKey(entry.getKey()));
+        .anyMatch(entry -> entry.getValue().isSurrogate && renamedKeys.containsKey(entry.getKey()));
   }
 
   /** Stores the keys of the first execution. Throws if that gives a published key another row. */

@@ -132,6 +132,7 @@ public final class SchemaDraft implements AutoCloseable {
         .forEach(objects::removeLineage);
     correctionPlanner.checkRemovedTables();
     if (isCorrectable()) {
+      correctionPlanner.addRestrictingReferences(footprint);
       footprint.assignReplacedRows();
     }
     List<TableSuccession.Successor> tables =

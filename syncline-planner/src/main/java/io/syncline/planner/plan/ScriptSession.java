@@ -91,7 +91,7 @@ public final class ScriptSession {
   }
 
   /** Returns whether foreign keys were enforced for the last statement. */
-  boolean isEnforcingForeignKeys() {
+  public boolean isEnforcingForeignKeys() {
     return enforcesForeignKeys;
   }
 

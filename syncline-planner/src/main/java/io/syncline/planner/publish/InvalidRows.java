@@ -1,5 +1,7 @@
 package io.syncline.planner.publish;
 
+import static io.syncline.core.sql.SqlText.isLocalName;
+import static io.syncline.core.sql.SqlText.isSameName;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.partition.Partitions;
@@ -10,14 +12,19 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.Statement;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.schema.TableInfo;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the rows of a file's result that plain SQLite accepts, and that no site can store. */
+/**
+ * Counts the rows of a file's result that its run has not rejected, and that must not be published.
+ */
 public final class InvalidRows {
   private final Database result;
   private long count;
@@ -76,6 +83,61 @@ public final class InvalidRows {
                 Text.format(
                     "a row of the unknown partition %s in table %s",
                     row.getValue(1), table.getName()));
+          }
+        });
+  }
+
+  /**
+   * Adds the rows that refer to a row that the file has deleted from {@code parent}. The attached
+   * database {@code previousSchema} has the rows before the file, in table {@code previous}.
+   */
+  public void addOrphans(Table parent, String previousSchema, Table previous) {
+
+    Map<List<String>, Map<String, String>> columnNamesByReference = new LinkedHashMap<>();
+    result.forEachRow(
+        """
+        SELECT child.name, id, "from", coalesce("to", (SELECT name FROM pragma_table_info(?1, 'main') WHERE pk = seq + 1))
+        FROM main.sqlite_schema AS child, pragma_foreign_key_list(child.name, 'main')
+        WHERE child.type = 'table' AND "table" = ?1 COLLATE NOCASE AND on_delete IN ('NO ACTION', 'RESTRICT')""",
+        row ->
+            columnNamesByReference
+                .computeIfAbsent(
+                    List.of(row.getString(0), row.getString(1)), id -> new LinkedHashMap<>())
+                .put(row.getString(2), row.getString(3)),
+        parent.getName());
+    columnNamesByReference.forEach(
+        (reference, parentNames) -> {
+          List<String> conditions = new ArrayList<>();
+          List<String> previousConditions = new ArrayList<>();
+          parentNames.forEach(
+              (childName, parentName) -> {
+                String operand = " = child." + quoteIdentifier(childName);
+                conditions.add("parent." + quoteIdentifier(parentName) + operand);
+                parent.getLiveColumns().stream()
+                    .filter(column -> isSameName(column.name(), parentName))
+                    .flatMap(
+                        column ->
+                            previous.getLiveColumns().stream()
+                                .filter(other -> other.id() == column.id()))
+                    .forEach(
+                        column ->
+                            previousConditions.add(
+                                "parent." + quoteIdentifier(column.name()) + operand));
+              });
+          if (previousConditions.size() == conditions.size() && !isLocalName(reference.get(0))) {
+            addRows(
+                result.queryLong(
+                    Text.format(
+                        "SELECT count(*) FROM main.%s AS child WHERE NOT EXISTS (SELECT 1 FROM main.%s AS parent WHERE %s) AND EXISTS (SELECT 1 FROM %s.%s AS parent WHERE %s)",
+                        quoteIdentifier(reference.get(0)),
+                        quoteIdentifier(parent.getName()),
+                        String.join(" AND ", conditions),
+                        previousSchema,
+                        quoteIdentifier(previous.getName()),
+                        String.join(" AND ", previousConditions))),
+                Text.format(
+                    "a row of %s whose parent in %s it deletes",
+                    reference.get(0), parent.getName()));
           }
         });
   }

@@ -109,6 +109,31 @@ class FailedRunTest {
     fleet.assertRows("SELECT DISTINCT price FROM job", "3");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "ON DELETE RESTRICT, ON",
+    "DEFERRABLE INITIALLY DEFERRED, ON",
+    "ON DELETE RESTRICT, OFF"
+  })
+  void listsEditForWhichTheFileDeletesReferencedRow(String clause, String foreignKeys) {
+    fleet.publishMigration(
+        "CREATE TABLE invoice(id INTEGER PRIMARY KEY, job_id REFERENCES job "
+            + clause
+            + "); INSERT INTO invoice VALUES (1, 1)");
+    fleet.syncAll();
+    fleet.publishMigration(
+        "PRAGMA foreign_keys = " + foreignKeys + "; DELETE FROM job WHERE size = 0");
+    fleet.editRows(
+        laptop, "UPDATE job SET size = 0 WHERE id < 3; INSERT INTO invoice VALUES (2, 77)");
+    fleet.syncAll();
+    fleet.assertRows(
+        "SELECT group_concat(id) FROM job", foreignKeys.equals("ON") ? "'1,3'" : "'3'");
+    assertThat(laptop.getQuarantine().listDroppedValues(0, 10))
+        .map(entry -> entry.edit().table() + entry.edit().key())
+        .contains("job[1]")
+        .doesNotContain("invoice[2]");
+  }
+
   private void assertOnlyEditFails(String sql, String value) {
     fleet.publishMigration(sql);
     fleet.editRows(laptop, "UPDATE job SET size = iif(id = 1, " + value + ", 7) WHERE id < 3");

@@ -27,6 +27,7 @@ class PublishedKeyTest {
       """
       CREATE TABLE customer(id INTEGER PRIMARY KEY, name TEXT UNIQUE);
       CREATE TABLE job(id INTEGER PRIMARY KEY, customer_id INT REFERENCES customer, worker TEXT, buyer TEXT);
+      CREATE TABLE tag(code TEXT PRIMARY KEY, label TEXT); INSERT INTO tag VALUES ('m', 'first'), ('n', 'second');
       INSERT INTO customer VALUES (1, 'Acme'), (2, 'Bolt');
       INSERT INTO job VALUES (1, 1, 'Dora', 'Acme'), (2, 1, 'Emil', 'Acme'), (3, 2, 'Dora', 'Bolt'), (4, NULL, 'Emil', NULL)""";
   private static final String TECHNICIAN_SQL =
@@ -187,6 +188,33 @@ class PublishedKeyTest {
     fleet.editRows(laptop, "UPDATE job SET worker = " + spelling + " WHERE id = 1");
     fleet.syncAll();
     fleet.assertRows("SELECT id FROM technician", "1", "2");
+  }
+
+  @Test
+  void offsetKeysKeepTheirRows() {
+    assertCorrected(
+        "INSERT INTO customer SELECT id + (SELECT max(id) FROM customer), worker || id FROM job",
+        "INSERT INTO customer(name) VALUES ('Miller'); INSERT INTO job(id, worker) VALUES (5, 'Finn')",
+        "SELECT name FROM customer",
+        "SELECT * FROM customer");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      ALTER TABLE tag ADD position; UPDATE tag SET position = rowid # SELECT * FROM tag # SELECT 1
+      UPDATE job SET worker = (SELECT group_concat(label) FROM tag) # SELECT worker FROM job # SELECT 1
+      CREATE TABLE copy(id INTEGER PRIMARY KEY, name); INSERT INTO copy SELECT rowid, code FROM tag # SELECT name FROM copy # SELECT * FROM copy
+      """)
+  void lateRowsHaveRowidsInOrderOfInsertion(String sql, String query, String stableQuery) {
+    assertCorrected(
+        sql,
+        "INSERT INTO tag VALUES ('z', 'third'); REPLACE INTO tag VALUES ('m', 'fourth'); INSERT INTO tag VALUES ('a', 'fifth')",
+        query,
+        stableQuery);
   }
 
   private void setLevel(FeatureLevel level) {
