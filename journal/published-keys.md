@@ -19,7 +19,8 @@ a foreign key that is equal in both, and has only keys of the renamed table, may
 that changes any other value. The file's own keys then stay if no published key gets another row. Otherwise the run fails, and the edit is listed.
 In a test with four jobs and four technicians, that rule listed an edit needlessly, because an undeclared `job_id` had only keys of technicians.
 
-A computed key is not renamed if it is a foreign key, if the table had that key before the file, or if nothing refers to the table.
+A computed key is not renamed if it is a foreign key, or if it can be the key of a source row and either the table had it before the file or nothing refers to the table.
+A new row first kept its computed key if that was free. `GeneratedCorrectionTest` showed that a restored headquarters then gives it another one, so it now gets a hash of its identity.
 
 ## Files of release 0.4.0
 

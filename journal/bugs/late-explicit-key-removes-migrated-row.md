@@ -6,7 +6,7 @@
 
 **Cause.** The row got its stored key although a late row had it.
 
-**Fix.** The file's row gets a new key, as in plain SQLite. Failing the run instead would merge the two rows into one.
+**Fix.** The file's row gets a new key, as in plain SQLite, and the late INSERT is listed as `possibly_missed`. Failing the run instead would merge the two rows into one.
 
 **Cost.** The key changes its row, which no outcome avoids for both authors.
 

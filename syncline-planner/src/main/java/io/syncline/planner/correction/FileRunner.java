@@ -92,7 +92,8 @@ final class FileRunner {
     Database database = shadow.getDatabase();
     try (RowReader live = new RowReader(replica.getDatabase(), replica.getSchema().getCatalog())) {
       StoredKeys storedKeys = new StoredKeys(database, key -> isKeyOfOtherVersion(live, key));
-      RunKeys keys = new RunKeys(database, storedKeys);
+      RunKeys keys =
+          new RunKeys(database, storedKeys, new Metadata(database).getLong(STEP_COUNT_NAME) == 0);
       database.runInTransaction(storedKeys::startExecution);
       Execution execution = executeFile(shadow, resultFile, keys, mode);
       Map<Integer, Map<Long, Long>> renaming;

@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 final class RunKeys implements RowKeySource {
   private final Database shadow;
   private final StoredKeys storedKeys;
+  private final boolean isFirstRun;
 
   /** By the case-folded name that the table has at present. */
   private final Map<String, TableKeys> keysByTableName = new HashMap<>();
@@ -59,8 +60,14 @@ final class RunKeys implements RowKeySource {
 
   private record NaturalKey(long value, boolean isComputed, boolean isSurrogate) {}
 
-  /** {@code shadow} has the rows on which the file runs. Each method needs a transaction on it. */
-  RunKeys(Database shadow, StoredKeys storedKeys) {
+  /**
+   * {@code shadow} has the rows on which the file runs. Each method needs a transaction on it.
+   *
+   * @param isFirstRun whether no run of this release has succeeded on {@code shadow}. Release 0.4.0
+   *     has published the natural keys, and stored none
+   */
+  RunKeys(Database shadow, StoredKeys storedKeys, boolean isFirstRun) {
+    this.isFirstRun = isFirstRun;
     this.shadow = shadow;
     this.storedKeys = storedKeys;
   }
@@ -166,10 +173,9 @@ final class RunKeys implements RowKeySource {
     if (publishedKey.isPresent()) {
       return publishedKey.get();
     }
-    // A site can assign any greater key.
+    // Unlike a natural key, a late key does not depend on the order in which edits arrive.
     long key =
-        naturalKey < StoredKeys.MIN_LATE_KEY
-                && !storedKeys.hasOtherOwner(keys.tableName, naturalKey, identity)
+        isFirstRun && !storedKeys.hasOtherOwner(keys.tableName, naturalKey, identity)
             ? naturalKey
             : storedKeys.assignKey(result, tableName, identity);
     storedKeys.storeComputedKey(keys.tableName, identity, key);

@@ -4,10 +4,13 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.migration.CorrectionRecipe;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.planner.publish.RowKeySource;
+import io.syncline.storage.batch.LateEditQueue.Row;
 import io.syncline.storage.capture.KeyLayout;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 
@@ -50,6 +53,7 @@ final class StoredKeys {
     shadow.executeScript(
         """
         CREATE TABLE IF NOT EXISTS _syncline_first_identity(identity INTEGER PRIMARY KEY, legacy_identity TEXT NOT NULL);
+        CREATE TABLE IF NOT EXISTS _syncline_yielded_key(key INTEGER, table_name TEXT COLLATE NOCASE, PRIMARY KEY(key, table_name));
         CREATE TEMP TABLE IF NOT EXISTS _syncline_used_identity(identity INTEGER PRIMARY KEY);
         DELETE FROM temp._syncline_used_identity""");
   }
@@ -74,9 +78,28 @@ final class StoredKeys {
     boolean isFirstUse =
         shadow.execute("INSERT OR IGNORE INTO temp._syncline_used_identity VALUES (?)", identity)
             > 0;
-    return readKey(identity)
-        .filter(key -> !isFirstUse || !containsKey(run, tableName, key))
-        .orElseGet(() -> assignKey(run, tableName, identity));
+    Optional<Long> key = readKey(identity);
+    if (key.isPresent() && isFirstUse && containsKey(run, tableName, key.get())) {
+      shadow.execute("REPLACE INTO _syncline_yielded_key VALUES (?, ?)", key.get(), tableName);
+      key = Optional.empty();
+    }
+    return key.orElseGet(() -> assignKey(run, tableName, identity));
+  }
+
+  /**
+   * Returns, once, whether {@code edit} has taken the key of a row of the file. Sites on the new
+   * schema may have used that key for the file's row.
+   */
+  boolean removeYieldedKey(Row edit, Catalog previous) {
+    List<Value> key = edit.state().key().getValues();
+    // The file can have copied the late row to a new table.
+    return edit.state().insertTime() != null
+        && key.size() == 1
+        && shadow.execute(
+                "DELETE FROM _syncline_yielded_key WHERE key = ? AND (table_name = ? OR table_name NOT IN (SELECT name FROM sqlite_schema))",
+                key.get(0),
+                previous.getTable(edit.tableId()).getName())
+            > 0;
   }
 
   Optional<Long> readKey(long identity) {

@@ -116,6 +116,7 @@ final class FileGenerator {
                 "INSERT INTO {table}(name) SELECT {column} {source} ON CONFLICT DO NOTHING",
                 "WITH used AS (SELECT {term} AS name {source} UNION SELECT 'b') INSERT INTO {table}(name) SELECT name FROM used",
                 "INSERT INTO {table} SELECT min(id), {column} {source} GROUP BY {term}",
+                "INSERT INTO {table} SELECT max(id) + (SELECT count(*) FROM job), {column} {source} GROUP BY {term}",
                 "INSERT INTO {table} SELECT * FROM (SELECT min(id), {term} AS name {source} GROUP BY name)",
                 "CREATE TEMP TABLE used AS SELECT DISTINCT {term} AS name {source} ORDER BY 1; INSERT INTO {table} SELECT rowid, name FROM used; DROP TABLE used")
             .replace("{source}", source);

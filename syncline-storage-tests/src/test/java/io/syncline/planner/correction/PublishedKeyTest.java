@@ -142,6 +142,9 @@ class PublishedKeyTest {
     fleet.publishMigration(sql);
     fleet.syncAll();
     assertPlainRows(sql, lateSql, CUSTOMER_QUERY);
+    assertThat(laptop.getQuarantine().listDroppedValues(0, 10))
+        .map(entry -> entry.reason() + " " + entry.edit().values())
+        .containsExactly("possibly_missed {name='Dune'}");
   }
 
   @ParameterizedTest
