@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -114,6 +115,22 @@ class CorrectionInputHistoryTest {
         checkDepot(fleet);
       }
       checkResult(fleet);
+    }
+  }
+
+  @Test
+  void oneCallCorrectsEditThatArrivedDuringThePrompt() {
+    try (CorrectionFleet fleet = new CorrectionFleet(directory, 2, WriterMode.SQL, SCHEMA)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      fleet.editRows(laptop, "INSERT INTO customer VALUES (2, 'late')");
+      fleet.pushBatches(laptop);
+      fleet.publishMigration(
+          FILES.get(0), () -> fleet.pullBatches(fleet.getHeadquarters(), batch -> true));
+
+      fleet.correctLateEdits(() -> {});
+
+      assertThat(queryRows(fleet.getHeadquarters().getDatabase(), "SELECT street FROM address"))
+          .containsExactly("'late'", "'street 1'");
     }
   }
 
