@@ -12,10 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects the writes of hidden columns that a transform replaces or ignores in their row, by
@@ -37,10 +39,77 @@ public final class IgnoredWrites {
   private final Map<Integer, List<Column>> successorsByColumnId = new HashMap<>();
   private final Map<Integer, List<Value>> literalsByColumnId = new HashMap<>();
 
+  private boolean hasFailed;
+
+  /** Receives the writes whose listing must change. */
+  public interface Listener {
+    /** {@code isIgnored} is false for a write that was ignored, and now takes effect. */
+    void onWrite(RowState row, Cell write, boolean isIgnored);
+  }
+
   public IgnoredWrites(Table table, DerivationEvaluator evaluator) {
     this.table = table;
     lineage = table.getLineage();
-    deriver = new RowDeriver(table, evaluator, (column, row) -> {});
+    deriver = new RowDeriver(table, evaluator, (column, row) -> hasFailed = true);
+  }
+
+  /**
+   * Reports the ignored writes of {@code change}, and each earlier write whose effect it changes
+   * through another input of a transform. So the result does not depend on the order of arrival.
+   *
+   * @param previous the row before {@code change}, or null if it was never edited
+   */
+  public void examineChange(
+      RowState change,
+      @Nullable RowState previous,
+      RowState merged,
+      IntPredicate isExaminedAuthor,
+      Listener listener) {
+    for (Cell write : change.cells()) {
+      if (isExaminedAuthor.test(write.timestamp().siteId()) && isIgnored(merged, write)) {
+        listener.onWrite(merged, write, true);
+      }
+    }
+    if (previous == null) {
+      return;
+    }
+    for (Cell write : previous.cells()) {
+      if (write.timestamp().clock() == 0
+          || !isExaminedAuthor.test(write.timestamp().siteId())
+          || !sharesTransform(write, change)
+          || !merged.isVisible()
+          || !isLatestWrite(merged, write)) {
+        continue;
+      }
+      boolean isIgnored = isIgnored(merged, write);
+      if (isIgnored != isIgnored(previous, write) && (isIgnored || !failsOn(merged, write))) {
+        listener.onWrite(merged, write, isIgnored);
+      }
+    }
+  }
+
+  private boolean sharesTransform(Cell write, RowState change) {
+    return lineage.isSource(write.columnId())
+        && lineage.getDerivedColumns().stream()
+            .filter(column -> lineage.dependsOn(column.id(), write.columnId()))
+            .anyMatch(
+                column ->
+                    change.isVisible()
+                        || change.cells().stream()
+                            .anyMatch(cell -> lineage.dependsOn(column.id(), cell.columnId())));
+  }
+
+  /** Returns whether an expression that reads {@code write} fails, which lists it too. */
+  private boolean failsOn(RowState row, Cell write) {
+    hasFailed = false;
+    deriveResults(findReaders(write), row, write);
+    return hasFailed;
+  }
+
+  private List<Column> findReaders(Cell write) {
+    return lineage.getDerivedColumns().stream()
+        .filter(column -> lineage.dependsOn(column.id(), write.columnId()))
+        .toList();
   }
 
   /**
@@ -144,11 +213,7 @@ public final class IgnoredWrites {
   }
 
   private boolean isShownInAnyColumn(RowState row, Cell write) {
-    List<Column> readers =
-        lineage.getDerivedColumns().stream()
-            .filter(column -> lineage.dependsOn(column.id(), write.columnId()))
-            .toList();
-    return deriveResults(readers, row, write).stream()
+    return deriveResults(findReaders(write), row, write).stream()
         .anyMatch(result -> isSameValue(result, write.requireValue()));
   }
 

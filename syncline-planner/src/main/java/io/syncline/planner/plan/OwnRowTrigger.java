@@ -9,6 +9,7 @@ import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.sql.UpdateStatement;
+import io.syncline.storage.schema.TableInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  *
  * @param condition the WHEN expression, or no tokens
  */
-record OwnRowTrigger(UpdateStatement update, List<Token> condition) {
+record OwnRowTrigger(UpdateStatement update, List<Token> condition, TableInfo table) {
   /** Returns empty unless {@code definition} creates such a trigger on {@code table}. */
   static Optional<OwnRowTrigger> parse(SqlStatement definition, TableLineage table) {
     if (definition.getKind() != StatementKind.CREATE_TRIGGER
@@ -46,7 +47,7 @@ record OwnRowTrigger(UpdateStatement update, List<Token> condition) {
                     && cursor.isAt(";", "END")
                     && isSameName(update.tableName(), table.getName())
                     && selectsOwnRow(update.condition(), table))
-        .map(update -> new OwnRowTrigger(update, condition));
+        .map(update -> new OwnRowTrigger(update, condition, table.getInfo()));
   }
 
   /**
@@ -73,19 +74,29 @@ record OwnRowTrigger(UpdateStatement update, List<Token> condition) {
         update.tableName(), update.alias(), assignments, Tokenizer.tokenize(where));
   }
 
+  /**
+   * Unlike a column, {@code new.x} has no affinity unless it is the rowid. Unary plus removes it.
+   */
   private String replaceRowNames(List<Token> expression, UnaryOperator<String> oldValueFormatter) {
     List<String> words = new ArrayList<>();
     for (TokenCursor cursor = new TokenCursor(expression); cursor.hasNext(); ) {
       Token token = cursor.readToken();
-      if (isSameName(token.getName(), "old") && cursor.skipIfAt(".")) {
-        words.add(oldValueFormatter.apply(cursor.readToken().getName()));
-      } else if (!((isSameName(token.getName(), "new")
-              || isSameName(token.getName(), update.alias()))
-          && cursor.skipIfAt("."))) {
+      boolean isOld = isSameName(token.getName(), "old");
+      if ((isOld || isSameName(token.getName(), "new")) && cursor.skipIfAt(".")) {
+        Token column = cursor.readToken();
+        String value = isOld ? oldValueFormatter.apply(column.getName()) : column.text();
+        boolean keepsAffinity = isRowValue(expression) || isRowid(column.getName());
+        words.add(keepsAffinity ? value : "(+ " + value + ")");
+      } else if (!(isSameName(token.getName(), update.alias()) && cursor.skipIfAt("."))) {
         words.add(token.text());
       }
     }
     return String.join(" ", words);
+  }
+
+  private boolean isRowid(String columnName) {
+    return table.findColumn(columnName).isEmpty()
+        || (table.hasRowidAlias() && isSameName(table.key().get(0).name(), columnName));
   }
 
   /**

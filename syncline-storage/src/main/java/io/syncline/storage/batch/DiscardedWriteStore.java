@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Lists the late writes that a migration drops or that its transforms ignore. Headquarters lists
@@ -90,13 +91,37 @@ public final class DiscardedWriteStore {
                         && !sealedHashes.contains(head.hash())));
   }
 
-  /** Lists {@code write} of {@code row}, which a transform ignores, if it is late. */
-  public void recordIgnoredWrite(SchemaHistory history, Table table, RowState row, Cell write) {
+  /** Lists {@code write} of {@code row} if it is late and a transform ignores it, or unlists it. */
+  public void recordWrite(
+      SchemaHistory history, Table table, RowState row, Cell write, boolean isIgnored) {
     Migration migration =
         history.findMigration(table.getColumn(write.columnId()).droppedVersion()).orElseThrow();
-    if (isLate(migration, write.timestamp())) {
-      storeIgnoredWrite(migration, table, row, write);
+    Timestamp time = write.timestamp();
+    if (!isLate(migration, time)) {
+      return;
     }
+    if (isIgnored) {
+      storeIgnoredWrite(migration, table, row, write);
+    } else if (!isLateForStatement(history, table, time)) {
+      store.addToValueCount(
+          -database.execute(
+              "DELETE FROM _syncline_missed WHERE (table_id, row_key, column_id, clock, site_id) = (?, ?, ?, ?, ?)",
+              table.getId(),
+              row.key().getBytes(),
+              write.columnId(),
+              time.clock(),
+              time.siteId()));
+    }
+  }
+
+  /** A write has one entry, which a statement that ran at headquarters can have listed too. */
+  private static boolean isLateForStatement(SchemaHistory history, Table table, Timestamp time) {
+    return IntStream.rangeClosed(table.getCreatedVersion() + 1, history.getVersion())
+        .mapToObj(version -> history.findMigration(version).orElseThrow())
+        .anyMatch(
+            migration ->
+                isLate(migration, time)
+                    && migration.getResidualEffects().findTableUse(table.getId()).isPresent());
   }
 
   private void storeIgnoredWrite(Migration migration, Table table, RowState row, Cell write) {

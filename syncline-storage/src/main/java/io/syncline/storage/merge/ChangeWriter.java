@@ -252,9 +252,10 @@ public final class ChangeWriter implements AutoCloseable {
                   runOrDefer(
                       () -> stores.missed.recordFailure(table, column, row),
                       row.estimateHeapBytes()),
-              (row, write) ->
+              (row, write, isIgnored) ->
                   runOrDefer(
-                      () -> stores.discarded.recordIgnoredWrite(stores.schema, table, row, write),
+                      () ->
+                          stores.discarded.recordWrite(stores.schema, table, row, write, isIgnored),
                       row.estimateHeapBytes()),
               conflictContext);
     }

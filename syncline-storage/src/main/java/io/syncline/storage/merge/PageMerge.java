@@ -282,9 +282,9 @@ final class PageMerge {
         listener,
         internalRows,
         (column, row) -> deferredSql.add(() -> stores.missed.recordFailure(table, column, row)),
-        (row, write) ->
+        (row, write, isIgnored) ->
             deferredSql.add(
-                () -> stores.discarded.recordIgnoredWrite(stores.schema, table, row, write)),
+                () -> stores.discarded.recordWrite(stores.schema, table, row, write, isIgnored)),
         stores.getConflictContext());
   }
 

@@ -1,6 +1,5 @@
 package io.syncline.storage.merge;
 
-import io.syncline.core.row.Cell;
 import io.syncline.core.row.IgnoredWrites;
 import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowKey;
@@ -40,7 +39,7 @@ final class TableMerger implements AutoCloseable {
   private final SqliteEvaluator evaluator;
   private final RowResolver resolver;
   private final IgnoredWrites ignoredWrites;
-  private final BiConsumer<RowState, Cell> ignoredWriteListener;
+  private final IgnoredWrites.Listener ignoredWriteListener;
   private final int siteId;
   private final GarbageCollectionHorizon horizon;
   private final RowClocks.Cursor clocks;
@@ -57,7 +56,7 @@ final class TableMerger implements AutoCloseable {
       CommitListener listener,
       InternalRowWriter internalWriter,
       BiConsumer<Column, RowState> failureListener,
-      BiConsumer<RowState, Cell> ignoredWriteListener,
+      IgnoredWrites.Listener ignoredWriteListener,
       ConflictDetector.Context conflictContext) {
     shadowedRows = new ShadowedRows(database);
     this.table = table;
@@ -168,16 +167,12 @@ final class TableMerger implements AutoCloseable {
         ReplacedTimes.inheritTimes(resolution.clock(), clock, unfoldedChanges),
         resolution.hasValues());
     if (table.getLineage().hasDerivedColumns()) {
-      reportIgnoredWrites(change, resolution.clock());
-    }
-  }
-
-  private void reportIgnoredWrites(RowState change, RowState merged) {
-    for (Cell write : change.cells()) {
-      if (MissedEditStore.isListedAuthor(siteId, write.timestamp().siteId())
-          && ignoredWrites.isIgnored(merged, write)) {
-        ignoredWriteListener.accept(merged, write);
-      }
+      ignoredWrites.examineChange(
+          change,
+          clock,
+          resolution.clock(),
+          authorId -> MissedEditStore.isListedAuthor(siteId, authorId),
+          ignoredWriteListener);
     }
   }
 
