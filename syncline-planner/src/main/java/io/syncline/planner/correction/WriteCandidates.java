@@ -77,7 +77,7 @@ final class WriteCandidates {
     times = new ModificationTimes(shadow);
     database.executeScript(
         """
-        CREATE TEMP TABLE candidate(group_id, row_hash, row_key, column_id, clock, tracer, is_nullable, original);
+        CREATE TEMP TABLE candidate(group_id INTEGER, row_hash INTEGER, row_key, column_id, clock, tracer, is_nullable, original);
         CREATE TEMP TABLE chunk(row_hash INTEGER PRIMARY KEY, state INTEGER, code INTEGER)""");
   }
 
