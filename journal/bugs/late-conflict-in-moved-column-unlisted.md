@@ -6,7 +6,7 @@
 
 **Cause.** Migrated sites have no clocks of a column that a corrected file has moved.
 
-**Fix.** Headquarters lists a write that loses in the shadow replica if the winner's replaced time precedes it.
+**Fix.** Headquarters lists a write that loses in the shadow replica if the winner's replaced time precedes it. Like a conflict, only its author lists it; the first attempt also made headquarters warn of it.
 
 **Cost.** It is listed as `missed_migration`. An author that had not migrated also lists a conflict.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The detector kept one object for each late cell of a deleted row.
 
-**Fix.** `DiscardedWriteSearch` replaces each late value and runs the file again; see [listing by experiment](../listing-by-experiment.md). Its candidates are in temporary tables.
+**Fix.** `DiscardedWriteSearch` replaces each late value and runs the file again; see [listing by experiment](../listing-by-experiment.md). Its candidates are in temporary tables. Their first version had an untyped column, which kept SQLite from using the index and made each chunk quadratic; the script now waits for the search.
 
 **Cost.** At least one more run of the file after each correction.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/system/corrections/reinserted_row_loses_correction.py`.
+**Tests.** `tests/system/corrections/reinserted_row_loses_correction.py`, `CorrectedRowHistoryTest`.

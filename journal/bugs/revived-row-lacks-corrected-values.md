@@ -10,4 +10,4 @@
 
 **Cost.** Each review reads the clock of every late row.
 
-**Tests.** `tests/system/corrections/revived_row_lacks_corrected_values.py`, `CorrectedRowTest`.
+**Tests.** `tests/system/corrections/revived_row_lacks_corrected_values.py`, `CorrectedRowTest`, `CorrectedRowHistoryTest`.

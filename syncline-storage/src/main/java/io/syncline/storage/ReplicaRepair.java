@@ -30,6 +30,7 @@ public final class ReplicaRepair {
           "_syncline_dropped",
           "_syncline_fold",
           "_syncline_missed",
+          "_syncline_notice",
           "_syncline_pending_update",
           "_syncline_refused_partition",
           "_syncline_rekeyed",

@@ -49,7 +49,8 @@ final class ReplicaUpgrade {
           new EnforcingIndexUpgrade());
 
   /** The steps from version 4 to version 5, in their order. */
-  private static final List<UpgradeStep> VERSION_5_STEPS = List.of(MaskedWrites::createTable);
+  private static final List<UpgradeStep> VERSION_5_STEPS =
+      List.of(MaskedWrites::createTable, DroppedValues::createNoticeTable);
 
   private ReplicaUpgrade() {}
 

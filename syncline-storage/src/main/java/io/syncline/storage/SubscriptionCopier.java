@@ -63,6 +63,7 @@ public final class SubscriptionCopier {
       List.of(
           "_syncline_dropped",
           "_syncline_missed",
+          "_syncline_notice",
           "_syncline_pending_update",
           "_syncline_shadowed");
 

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects in a scratch database the late writes to list as {@code missed_migration} or {@code
@@ -30,24 +31,34 @@ final class ListedRows implements AutoCloseable {
   private final MissedEditStore missedEdits;
   private final Set<Long> caseHashes = new HashSet<>();
   private final Map<Long, Object[]> conflictKeysByCaseHash = new HashMap<>();
+  private @Nullable Database replacedWrites;
   private int deferredCaseCount;
 
   ListedRows(Replica replica, Migration migration, Path directory) {
-    this(replica, migration, Database.createWithRollbackJournal(directory.resolve("list.db")));
+    this(replica, migration, createList(directory.resolve("list.db")));
   }
 
   private ListedRows(Replica replica, Migration migration, Database list) {
     this.replica = replica;
     this.migration = migration;
     this.list = list;
-    list.executeScript("BEGIN"); // Only this connection reads it.
-    Metadata.createTables(list);
-    DroppedValues.createTables(list);
     missedEdits = new MissedEditStore(list, replica.getSiteId(), replica.getSchema().getClock());
   }
 
+  private static Database createList(Path file) {
+    Database list = Database.createWithRollbackJournal(file);
+    list.executeScript("BEGIN"); // Only this connection reads it.
+    Metadata.createTables(list);
+    DroppedValues.createTables(list);
+    return list;
+  }
+
   static ListedRows createInFile(Replica replica, Migration migration, Path file) {
-    return new ListedRows(replica, migration, Database.createWithRollbackJournal(file));
+    return new ListedRows(replica, migration, createList(file));
+  }
+
+  Replica getReplica() {
+    return replica;
   }
 
   /** Adds a late row that the file has not seen. */
@@ -59,10 +70,14 @@ final class ListedRows implements AutoCloseable {
     missedEdits.listWrites(migration, row);
   }
 
-  /** Unlike {@link #addWrites}, it also adds a write that the first run had. */
+  /** Adds a write that has lost to another person's. Like a conflict, only its author lists it. */
   void addReplacedWrite(RowId row, Cell write) {
-    missedEdits.listReplacedWrite(
-        migration, new Row(row.tableId(), RowState.ofUpdate(row.key(), List.of(write))));
+    if (replacedWrites == null) {
+      replacedWrites = createList(list.getFile().resolveSibling("replaced.db"));
+    }
+    new MissedEditStore(replacedWrites, replica.getSiteId(), replica.getSchema().getClock())
+        .listReplacedWrite(
+            migration, new Row(row.tableId(), RowState.ofUpdate(row.key(), List.of(write))));
   }
 
   void addPossiblyMissedWrites(Row row) {
@@ -124,12 +139,20 @@ final class ListedRows implements AutoCloseable {
                     "DELETE FROM _syncline_conflict WHERE (table_id, row_key, column_id, clock) = (?, ?, ?, ?)",
                     key));
     ReplicaSchema schema = replica.getSchema();
-    new MissedEditStore(replica.getDatabase(), replica.getSiteId(), schema.getClock())
-        .publishList(list, schema.findMigration(schema.getVersion()).orElseThrow());
+    Migration latest = schema.findMigration(schema.getVersion()).orElseThrow();
+    MissedEditStore store = new MissedEditStore(database, replica.getSiteId(), schema.getClock());
+    store.publishList(list, latest);
+    if (replacedWrites != null) {
+      store.publishList(replacedWrites, latest, authorId -> authorId == replica.getSiteId());
+    }
   }
 
   @Override
   public void close() {
-    list.close();
+    try (list) {
+      if (replacedWrites != null) {
+        replacedWrites.close();
+      }
+    }
   }
 }

@@ -1,8 +1,11 @@
 package io.syncline.planner.correction;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.syncline.storage.Replica;
 import io.syncline.storage.merge.WriterMode;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -132,6 +135,80 @@ class CorrectedRowTest {
         "CREATE TABLE moved(job_id INTEGER PRIMARY KEY REFERENCES job, detail); " + laterSql);
     finishHistory(CANCEL_SQL);
     fleet.assertRows("SELECT id FROM job JOIN moved ON job_id = id", "11");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE invoice SET total = 9 WHERE id = 11",
+        "INSERT INTO payment VALUES (1, 11)"
+      })
+  void keepsParentOfUsedRowThatLaterFileHasCreated(String newSchemaSql) {
+    fleet.publishMigration(DELETE_SQL);
+    runHistory(
+        """
+        CREATE TABLE invoice(id INTEGER PRIMARY KEY, job_id INT REFERENCES job, total INT);
+        CREATE TABLE payment(id INTEGER PRIMARY KEY, invoice_id INT REFERENCES invoice);
+        INSERT INTO invoice SELECT id, id, hours FROM job""",
+        newSchemaSql,
+        CANCEL_SQL);
+    fleet.assertRows(
+        "SELECT invoice.id, job.id FROM invoice FULL JOIN job ON job.id = job_id",
+        "11|11",
+        "12|12");
+  }
+
+  @Test
+  void usesAddedLookupRowAfterBackfillOfItsTable() {
+    fleet.publishMigration(
+        """
+        CREATE TABLE state(id INTEGER PRIMARY KEY, code TEXT UNIQUE); INSERT INTO state(code) SELECT DISTINCT state FROM job;
+        ALTER TABLE job ADD state_id INT REFERENCES state;
+        UPDATE job SET state_id = (SELECT id FROM state WHERE code = job.state); ALTER TABLE job DROP state""");
+    runHistory(
+        "ALTER TABLE state ADD label TEXT; UPDATE state SET label = upper(code)",
+        "INSERT INTO state VALUES (7, 'cancelled', 'C')",
+        CANCEL_SQL);
+    fleet.assertRows("SELECT state_id FROM job WHERE id = 11", "7");
+    fleet.assertRows("SELECT id FROM state WHERE code = 'cancelled'", "7");
+  }
+
+  @Test
+  void listsLateLineThatEqualTotalLacks() {
+    runHistory(
+        "ALTER TABLE job ADD line_count INT; UPDATE job SET line_count = (SELECT count(*) FROM line WHERE job_id = job.id)",
+        "INSERT INTO line VALUES (23, 11, 1); UPDATE job SET line_count = line_count + 1 WHERE id = 11",
+        "INSERT INTO line VALUES (24, 11, 3)");
+    fleet.assertListedWrites("[24] {job_id=11}", "[24] {price=3}");
+  }
+
+  /** Here {@code isCorrectionFirst} decides which of the two writes headquarters gets first. */
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE job SET hours = 6 WHERE id = 11, false",
+    "UPDATE job SET hours = 6 WHERE id = 11, true",
+    "DELETE FROM job WHERE id = 11, false",
+    "DELETE FROM job WHERE id = 11, true"
+  })
+  void authorListsMovedValueThatAnotherLateEditReplacesUnseen(String winningSql, boolean isSeen) {
+    fleet.publishMigration(
+        "CREATE TABLE booking(id INTEGER PRIMARY KEY, job_id INT, hours INT); INSERT INTO booking(job_id, hours) SELECT id, hours FROM job; ALTER TABLE job DROP hours");
+    fleet.editRows(lateLaptop, "UPDATE job SET hours = 5 WHERE id = 11");
+    if (isSeen || isCorrectionFirst) {
+      fleet.pushBatches(lateLaptop);
+      correctPushedEdits();
+    }
+    fleet.pullBatches(migratedLaptop, batch -> isSeen);
+    fleet.editRows(migratedLaptop, winningSql);
+    fleet.pushBatches(migratedLaptop);
+    correctPushedEdits();
+    fleet.syncAll();
+    for (Replica site : fleet.getReplicas()) {
+      assertThat(site.getQuarantine().listDroppedValues(0, 9))
+          .as("siteId=%d", site.getSiteId())
+          .map(entry -> entry.edit().key() + " " + entry.edit().values())
+          .isEqualTo(site.equals(lateLaptop) && !isSeen ? List.of("[11] {hours=5}") : List.of());
+    }
   }
 
   /** Job 11 is the only one in the state 'open'. */

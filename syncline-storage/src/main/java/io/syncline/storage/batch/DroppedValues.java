@@ -53,6 +53,13 @@ public final class DroppedValues {
 
   public static final String DROPPED_TABLE = "_syncline_dropped";
   private static final String MISSED_TABLE = "_syncline_missed";
+
+  /**
+   * Has the rows of notices that this site does not list, so that a snapshot carries them to an
+   * author that never merges the notice's batch.
+   */
+  private static final String NOTICE_TABLE = "_syncline_notice";
+
   private static final List<String> TABLES = List.of(DROPPED_TABLE, MISSED_TABLE);
   private static final String COUNTER_NAME = "dropped_value_count";
   private static final int SITE_ID_INDEX = 4;
@@ -70,6 +77,18 @@ public final class DroppedValues {
   public static void createTables(Database database) {
     createTable(database, DROPPED_TABLE);
     upgradeTables(database);
+    createNoticeTable(database);
+  }
+
+  /** Adds what format version 4 lacks. */
+  public static void createNoticeTable(Database database) {
+    if (!hasNoticeTable(database)) {
+      createTable(database, NOTICE_TABLE);
+    }
+  }
+
+  private static boolean hasNoticeTable(Database database) {
+    return database.queryLong("SELECT 1 FROM sqlite_schema WHERE name = ?", NOTICE_TABLE) != 0;
   }
 
   /** Adds what format version 1 lacks. */
@@ -203,6 +222,8 @@ public final class DroppedValues {
       if (row.get(SITE_ID_INDEX) instanceof Value.IntegerValue siteId
           && isListedAuthor.test((int) siteId.value())) {
         addToValueCount(insertRow(MISSED_TABLE, row.toArray()));
+      } else {
+        insertRow(NOTICE_TABLE, row.toArray());
       }
     }
   }
@@ -210,6 +231,8 @@ public final class DroppedValues {
   /** Deletes the values received before {@code beforeMillis} and returns their count. */
   public long purgeValues(long beforeMillis) {
     List<String> keyColumns = List.of("table_id", "row_key", "column_id", "clock", "site_id");
+    RowPurger.purgeRows(
+        database, NOTICE_TABLE, keyColumns, "received_at", beforeMillis, rowCount -> {});
     long purgedCount = 0;
     for (String tableName : TABLES) {
       purgedCount +=
@@ -226,6 +249,7 @@ public final class DroppedValues {
 
   /** Deletes the values that {@code schemaVersion} or an earlier one has dropped or missed. */
   public void deleteValuesThrough(int schemaVersion) {
+    database.execute("DELETE FROM " + NOTICE_TABLE + " WHERE dropped_version <= ?", schemaVersion);
     for (String tableName : TABLES) {
       addToValueCount(
           -database.execute(
@@ -244,6 +268,19 @@ public final class DroppedValues {
 
   /** Adds the values that another replica's file keeps. */
   public void copyFrom(Database source) {
+    if (hasNoticeTable(source)) { // The internal tables of release 0.4.0 lack it.
+      long siteId = metadata.getLong("site_id");
+      source.forEachRow(
+          "SELECT * FROM " + NOTICE_TABLE,
+          row ->
+              storeNotice(
+                  new MissedWriteNotice(
+                      List.of(
+                          IntStream.range(0, row.getColumnCount())
+                              .mapToObj(row::getValue)
+                              .toList())),
+                  authorId -> authorId == siteId));
+    }
     for (String tableName : TABLES) {
       source.forEachRow(
           "SELECT * FROM " + tableName,

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,11 +176,16 @@ public final class MissedEditStore {
 
   /** At headquarters: lists what {@code source} lists, and tells the authors. */
   public void publishList(Database source, Migration latestMigration) {
+    publishList(source, latestMigration, authorId -> true);
+  }
+
+  /** Tells all authors in {@code source}, and lists only the writes of {@code isListedAuthor}. */
+  public void publishList(Database source, Migration latestMigration, IntPredicate isListedAuthor) {
     SealedBatches sealed = new SealedBatches(database);
     new DroppedValues(source)
         .forEachNotice(
             notice -> {
-              store.storeNotice(notice, authorId -> true);
+              store.storeNotice(notice, isListedAuthor);
               Catalog catalog = latestMigration.getCatalog();
               notice
                   .splitByPartition(catalog)

@@ -12,6 +12,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.ColumnLineage;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
@@ -24,7 +25,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,6 +198,23 @@ public final class WriteHistory {
         .orElse(null);
   }
 
+  /**
+   * Returns the live column that has the values of {@code column} in the rows that a corrected
+   * UPDATE has left unchanged; null if no such statement has ended {@code column}.
+   */
+  private static @Nullable Column findCorrectedSuccessor(Table table, Column column) {
+    if (table.isDropped()
+        || table.getLineage().isContinued(column.id())
+        || !table.isConsumed(column.id())) {
+      return null;
+    }
+    return table.getLiveColumns().stream()
+        .filter(live -> table.getLineage().dependsOn(live.id(), column.id()))
+        .filter(live -> SqlText.isSameName(live.name(), column.name()))
+        .findFirst()
+        .orElse(null);
+  }
+
   private Write explainWrite(
       Table table,
       Edit edit,
@@ -205,7 +225,9 @@ public final class WriteHistory {
     Outcome outcome = Outcome.PENDING;
     Timestamp winnerTimestamp = null;
     Value winnerValue = null;
-    if (current == null || (column != null && !table.getLineage().isContinued(column.id()))) {
+    Column successor = column == null ? null : findCorrectedSuccessor(table, column);
+    if (current == null
+        || (column != null && successor == null && !table.getLineage().isContinued(column.id()))) {
       outcome = Outcome.DROPPED;
     } else if (edit.operation() == Edit.Operation.DELETE) {
       if (!edit.timestamp().isAfter(current.deleteTime())) {
@@ -216,6 +238,31 @@ public final class WriteHistory {
         && !(current.isVisible() && edit.timestamp().isAfter(current.deleteTime()))) {
       outcome = Outcome.DELETED;
       winnerTimestamp = current.deleteTime();
+    } else if (current.isVisible() && cell != null && successor != null) {
+      Cell shown = current.findCell(successor.id());
+      Cell winner =
+          Stream.of(findWinningCell(table, current, cell.columnId()), shown)
+              .filter(Objects::nonNull)
+              .filter(
+                  other ->
+                      other.timestamp().siteId() != 0
+                          && !Migration.isReservedSiteId(other.timestamp().siteId()))
+              .filter(
+                  other ->
+                      other.columnId() == successor.id()
+                          || other.timestamp().isAfter(cell.timestamp()))
+              .reduce((earlier, later) -> later)
+              .orElse(null);
+      if (winner != null) {
+        outcome = Outcome.SUPERSEDED;
+        winnerTimestamp = winner.timestamp();
+        winnerValue = shown == null ? null : shown.value();
+      } else {
+        outcome =
+            shown != null && cell.requireValue().equals(shown.value())
+                ? Outcome.CURRENT
+                : Outcome.DROPPED;
+      }
     } else if (current.isVisible()) {
       Cell shown = cell == null ? null : findWinningCell(table, current, cell.columnId());
       if (cell == null
