@@ -113,7 +113,7 @@ class MigrationRowsTest extends SimulatedFleetTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "UPDATE job SET id = 'z' WHERE id = 'a'; UPDATE job SET id = 'a' WHERE id = 'b'",
+        "PRAGMA syncline_keys = 'REUSE ON job'; UPDATE job SET id = 'z' WHERE id = 'a'; UPDATE job SET id = 'a' WHERE id = 'b'",
         "DELETE FROM job; INSERT INTO job VALUES ('a', 'other'), ('c', 'new'), ('z', 'new')"
       })
   void pinnedSiteHoldsNewerEditOfReusedKey(String sql) {
