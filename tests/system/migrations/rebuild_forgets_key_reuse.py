@@ -12,7 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_true, run_scenario
 
 COLUMNS_SQL = "position INTEGER PRIMARY KEY, title TEXT, is_done INTEGER"
-RENUMBER_SQL = "UPDATE step SET position = position - 1;"
+RENUMBER_SQL = "PRAGMA syncline_keys = 'REUSE ON step'; UPDATE step SET position = position - 1;"
 REBUILD_SQL = f"""
 CREATE TABLE new_step({COLUMNS_SQL}, CHECK(is_done IN (0, 1)));
 INSERT INTO new_step SELECT * FROM step;

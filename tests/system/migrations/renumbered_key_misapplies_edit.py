@@ -13,7 +13,7 @@ CREATE TABLE step(job_id INTEGER, position INTEGER, title TEXT, is_done INTEGER,
 INSERT INTO step VALUES (1, 1, 'open panel', 0), (1, 2, 'clean filter', 0), (1, 3, 'test for gas leak', 0);
 """
 LATE_EDIT = "UPDATE step SET is_done = 1 WHERE title = 'clean filter'"
-MIGRATION = "UPDATE step SET position = position - 1;"
+MIGRATION = "PRAGMA syncline_keys = 'REUSE ON step'; UPDATE step SET position = position - 1;"
 QUERY = "SELECT title FROM step WHERE is_done"
 
 

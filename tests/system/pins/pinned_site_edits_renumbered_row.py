@@ -17,7 +17,7 @@ SCHEMA_SQL = """
 CREATE TABLE step(position INTEGER PRIMARY KEY, title TEXT, is_done INTEGER NOT NULL DEFAULT 0);
 INSERT INTO step(position, title) VALUES (1, 'open cover'), (2, 'clean filter'), (3, 'test for gas leak');
 """
-RENUMBER_SQL = "UPDATE step SET position = position - 1;"
+RENUMBER_SQL = "PRAGMA syncline_keys = 'REUSE ON step'; UPDATE step SET position = position - 1;"
 RESEED_SQL = """
 DELETE FROM step;
 INSERT INTO step(position, title) VALUES (1, 'open cover'), (2, 'test for gas leak'), (3, 'clean filter');

@@ -140,7 +140,7 @@ class LateValues(HistoryFeature):
     STATEMENTS_BY_TABLE = {
         "fixed": "UPDATE fixed SET phone = 'fixed' WHERE position % 2 = 1;\n",
         "filled": "UPDATE filled SET phone = mobile WHERE phone IS NULL; ALTER TABLE filled DROP COLUMN mobile;\n",
-        "renumbered": "UPDATE renumbered SET position = position - 1;\n",
+        "renumbered": "PRAGMA syncline_keys = 'REUSE ON renumbered'; UPDATE renumbered SET position = position - 1;\n",
         "rekeyed": format_rebuild("rekeyed", f"{COLUMNS}, PRIMARY KEY (code)"),
     }
 
