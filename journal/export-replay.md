@@ -21,9 +21,16 @@ These were reasoned, not measured.
 | How do several scripts combine? | The runbook gives an order | Rejected. No order is right when a laptop has both superseded and unsent edits |
 | | `local_replayed_write` keeps each replayed value's original clock | Chosen |
 
-A DELETE yields to a later UPDATE, unlike in a merge. The replayed DELETE has seen that UPDATE, so its author would get no conflict.
+## What a replay can decide
+
+The first version took every stored timestamp for the time of a user's write, and let a DELETE yield to a later UPDATE. Both were wrong: a timestamp can be that of a
+replay on another site, and a DELETE is often half of a key change or the root of a cascade. Now the rules are the merge's, and a write is omitted only for one whose
+original time is known: the site's own, or one in `local_replayed_write`. Against another site's write the script wins, as in 0.4.0, and the replaced value is printed.
+
+Keeping that write too needs a replicated original time, or a mark on replayed writes. Either changes the sent format, and neither was tried.
 
 ## What remains
 
+Another site's later write is replaced (`export_overwrites_newer_value.py`). SQL cannot store a UNIQUE duplicate, so such a statement is omitted and printed.
 Statements that ran only at headquarters are not repeated for the replayed rows; the replay names the migration. A site that has collected a timestamp cannot
 tell which write is later, and prints the value that it replaced.

@@ -6,7 +6,8 @@
 
 **Cause.** The script's statements were new edits, without their times.
 
-**Fix.** See [replaying exports](../export-replay.md).
+**Fix.** Partial: the site's own later writes stay. Another site's is replaced and printed, so the script still fails. Keeping it
+[dropped later edits](replay-on-second-site-drops-later-edit.md), and was undone. See [replaying exports](../export-replay.md).
 
 **Cost.** `syncline sql` reads each row's timestamps, and creates `local_replayed_write`.
 

@@ -41,7 +41,8 @@ class ExportReplayTest {
   void createFleet(@TempDir Path directory) {
     fleet = new ReplicaFixture(directory);
     fleet.publishMigration(
-        "CREATE TABLE job(id INTEGER PRIMARY KEY, price INTEGER, note TEXT, code TEXT UNIQUE)");
+        "CREATE TABLE job(id INTEGER PRIMARY KEY, price INTEGER, note TEXT, code TEXT UNIQUE,"
+            + " low DEFAULT 0, high DEFAULT 1000, CHECK (low < high))");
     target = fleet.createReplica();
     fleet.commitBatch(
         target, "INSERT INTO job(id, price, code) VALUES (1, 10, 'a'), (2, 20, 'b'), (3, 30, 'c')");
@@ -54,12 +55,22 @@ class ExportReplayTest {
     fleet.close();
   }
 
-  /** Each site deletes only a row of its own, because a replay yields to a later UPDATE. */
   @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "3, false", "4, true", "5, true", "6, true"})
+  @CsvSource({
+    "1, false",
+    "2, false",
+    "3, false",
+    "4, true",
+    "5, true",
+    "6, true",
+    "7, false",
+    "8, true"
+  })
   void matchesMergeOfTheSameEdits(long seed, boolean isConverted) throws SQLException {
     Random random = new Random(seed);
     Replica merged = fleet.joinFrom(target);
+    // A row that two sites move must not become a UNIQUE duplicate, which only a merge can store.
+    mergeIntoAll(fleet.commitBatch(target, "UPDATE job SET code = NULL"), merged, ana, ben);
     if (isConverted) {
       fleet.publishMigration(CONVERSION_SQL);
       List.of(target, merged).forEach(fleet::applyMigrations);
@@ -74,9 +85,13 @@ class ExportReplayTest {
               "UPDATE job SET price = %2$d WHERE id = %1$d",
               "UPDATE job SET %3$s = %2$d WHERE id = %1$d",
               "UPDATE job SET price = %2$d, %3$s = %2$d WHERE id = %1$d",
-              "INSERT OR IGNORE INTO job(id, price) VALUES (%1$d, %2$d)",
+              "INSERT OR IGNORE INTO job(id, price) VALUES (max(%1$d, 4), %2$d)",
               "INSERT OR IGNORE INTO job(id, price) VALUES (%4$d, %2$d)",
-              "DELETE FROM job WHERE id = %4$d");
+              "DELETE FROM job WHERE id = %4$d",
+              "DELETE FROM job WHERE id = %1$d AND id <= 3",
+              "UPDATE job SET id = %2$d WHERE id = %1$d AND id <= 3 AND code IS NULL",
+              "UPDATE job SET low = %2$d, high = %2$d + 1 WHERE id = %1$d",
+              "UPDATE job SET low = high - 1 WHERE id = %1$d");
       fleet.executeSql(
           site,
           Text.format(
@@ -124,11 +139,11 @@ class ExportReplayTest {
 
     assertThat(
             queryRows(target, "SELECT concat_ws(' ', id, price, note, code) FROM job ORDER BY id"))
-        .containsExactly("'1 80 ana x'", "'2 81 b'", "'4 d'");
+        .containsExactly("'1 80 ana x'", "'4 d'");
     assertThat(warnings)
         .satisfiesExactlyInAnyOrder(
             warning -> assertThat(warning).contains("price = 50", "later value 80"),
-            warning -> assertThat(warning).contains("the DELETE", "later write"),
+            warning -> assertThat(warning).contains("the DELETE", "replaced price = 81"),
             warning -> assertThat(warning).contains("price = 51", "deleted the row"));
   }
 
@@ -163,7 +178,7 @@ class ExportReplayTest {
         ben,
         fleet.commitBatch(
             ana,
-            "DELETE FROM job WHERE id = 1; UPDATE job SET price = 21 WHERE id = 2; INSERT INTO job VALUES (4, 40, 'ana', 'd')"));
+            "DELETE FROM job WHERE id = 1; UPDATE job SET price = 21 WHERE id = 2; INSERT INTO job(id, price, note, code) VALUES (4, 40, 'ana', 'd')"));
     fleet.commitBatch(
         ben, "UPDATE job SET price = 41 WHERE id = 4; INSERT INTO job(id, code) VALUES (5, 'a')");
     List<String> scripts = new ArrayList<>();
@@ -180,6 +195,83 @@ class ExportReplayTest {
     assertThat(queryRows(target, SELECT_JOBS_SQL)).isEqualTo(queryRows(ben, SELECT_JOBS_SQL));
   }
 
+  /** Ben has the added column, which Ana's INSERTs lack. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void matchesMergeOfInsertsFromTwoVersions(long seed) throws SQLException {
+    Random random = new Random(seed);
+    fleet.publishMigration("ALTER TABLE job ADD kind");
+    List.of(target, ben).forEach(fleet::applyMigrations);
+    Replica merged = fleet.joinFrom(target);
+    for (int step = 0; step < 12; step++) {
+      boolean hasKind = random.nextBoolean();
+      fleet.executeSql(
+          hasKind ? ben : ana,
+          Text.format(
+              "INSERT OR IGNORE INTO job(id, %s) VALUES (%d, %d)",
+              hasKind ? "kind" : "price", 4 + random.nextInt(3), step));
+    }
+    for (Replica site : List.of(ana, ben)) {
+      replayScript(exportEdits(site));
+      site.sealEdits();
+      mergeBatches(merged, site.getSealedBatches().listBatches(0, 100).toArray(Batch[]::new));
+    }
+
+    assertThat(queryRows(target, SELECT_JOBS_SQL)).isEqualTo(queryRows(merged, SELECT_JOBS_SQL));
+  }
+
+  @Test
+  void failsInsteadOfOmittingInsertOfKeyChange() {
+    fleet.executeSql(
+        ana,
+        "UPDATE job SET price = 11 WHERE id = 2; UPDATE job SET id = 7, code = 'x' WHERE id = 1");
+    fleet.executeSql(target, "UPDATE job SET price = 12, code = 'x' WHERE id = 2");
+
+    assertThatThrownBy(() -> replayScript(exportEdits(ana))).hasMessageContaining("UNIQUE");
+    assertThat(queryRows(target, "SELECT code FROM job WHERE id = 1")).containsExactly("'a'");
+  }
+
+  @Test
+  void reportsReplacedValueOfAnotherSite() throws SQLException {
+    fleet.executeSql(ana, "UPDATE job SET price = 50 WHERE id = 1");
+    mergeBatches(target, fleet.commitBatch(ben, "UPDATE job SET price = 80 WHERE id = 1"));
+
+    assertThat(replayScript(exportEdits(ana)))
+        .singleElement()
+        .asString()
+        .contains("price = 50", "replaced price = 80");
+  }
+
+  @Test
+  void reportsMergedDuplicateAndAppliesOtherEdits() throws SQLException {
+    fleet.commitBatch(ben, "INSERT INTO job(id, code) VALUES (4, 'd'), (6, 'f')");
+    mergeBatches(ben, fleet.commitBatch(ana, "INSERT INTO job(id, code) VALUES (5, 'd')"));
+    StringWriter script = new StringWriter();
+    EditExporter.exportMissingEdits(ben, target, new PrintWriter(script), () -> {});
+
+    assertThat(replayScript(script.toString()))
+        .singleElement()
+        .asString()
+        .contains("code = 'd'", "UNIQUE");
+    assertThat(queryRows(target, "SELECT id FROM job WHERE id > 3 ORDER BY id"))
+        .containsExactly("4", "6");
+  }
+
+  private static void mergeIntoAll(Batch batch, Replica... sites) {
+    for (Replica site : sites) {
+      mergeBatches(site, batch);
+    }
+  }
+
+  /** Throws the exception type of a JDBC connection. */
+  private static long executeUpdate(Database database, String sql) throws SQLException {
+    try {
+      return database.execute(sql);
+    } catch (RuntimeException exception) {
+      throw new SQLException(exception.getMessage(), exception);
+    }
+  }
+
   private static String exportEdits(Replica site) {
     StringWriter script = new StringWriter();
     EditExporter.exportEdits(site, false, new PrintWriter(script));
@@ -191,7 +283,8 @@ class ExportReplayTest {
     List<String> statements =
         SqlScript.splitStatements(script).stream().map(SqlStatement::getSql).toList();
     try (Database database = Database.open(target.getDatabase().getFile(), fleet);
-        ExportReplay replay = new ExportReplay(target, statements.get(0), database::execute)) {
+        ExportReplay replay =
+            new ExportReplay(target, statements.get(0), sql -> executeUpdate(database, sql))) {
       for (String sql : statements) {
         if (!replay.tryReplayStatement(sql)) {
           database.executeScript(sql);

@@ -64,6 +64,12 @@ public final class EditExporter {
   /** Makes {@code syncline sql} skip migrations' triggers in the transaction. SQLite ignores it. */
   public static final String SKIP_TRIGGERS_SQL = "PRAGMA syncline_skip_migration_triggers";
 
+  /** Precedes the edits of a script that has several authors, whose UNIQUE values can collide. */
+  static final String MULTIPLE_AUTHORS_SQL = "PRAGMA syncline_multiple_authors";
+
+  /** The start of a statement that writes temporary values. */
+  static final String TEMPORARY_UPDATE_PREFIX = "UPDATE OR IGNORE /* temporary */ ";
+
   private static final int MAX_DELAYED_EDIT_COUNT = 1_000;
 
   /** At three bytes per character, two stay below the limit of 1,000,000 bytes on a statement. */
@@ -205,6 +211,9 @@ public final class EditExporter {
     return exporter.exportBatchesAndOutbox(
         consumer -> {
           ForeignWrites.forEachMissingWrite(abandoned, kept, exporter::addForeignEdit);
+          if (!exporter.pendingWinners.isEmpty()) {
+            output.print(MULTIPLE_AUTHORS_SQL + ";\n");
+          }
           // The site has deleted its oldest batches, but keeps the row clocks of its own writes.
           BatchReconstruction.encodeOwnWrites(
               abandoned.getSchema(), kept.getSchema(), deletedHead.maxClock(), consumer);
@@ -246,8 +255,8 @@ public final class EditExporter {
         Text.format(
             """
             %s of site id %d, at schema version %d.
-            -- Run it with 'syncline sql', which keeps later values and converts those of older schema versions.
-            -- Any other client overwrites them, and so does a statement without its comment "clock".
+            -- Run it with 'syncline sql', which reports later values and converts those of older schema versions.
+            -- Any other client does neither, nor does a statement without its comment "clock".
             """,
             FIRST_LINE, replica.getSiteId(), catalog.getVersion()));
     writeTriggerWarning();
@@ -493,8 +502,14 @@ public final class EditExporter {
       }
       writeStatement(
           Text.format(
-              "UPDATE OR IGNORE %s SET %s = %s WHERE (%s) IN (VALUES %s)%s;",
-              quoteName(table), quoteName(column), value, keyColumns, keys, valueCondition),
+              "%s%s SET %s = %s WHERE (%s) IN (VALUES %s)%s;",
+              TEMPORARY_UPDATE_PREFIX,
+              quoteName(table),
+              quoteName(column),
+              value,
+              keyColumns,
+              keys,
+              valueCondition),
           table.isDropped());
     }
     writeStatement("PRAGMA ignore_check_constraints = OFF;", table.isDropped());

@@ -17,6 +17,7 @@ import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,8 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the statements of an {@link EditExporter} script as a merge would apply their edits: a later
- * write stays, and a value passes through the migrations that its author lacked. Each write that it
- * omits is reported.
+ * write of this site stays, and a value passes through the migrations that its author lacked. The
+ * order against another site's write is unknown, since that can be a replay with a new timestamp,
+ * so the script's write applies. Each omitted write and each replaced later value is reported.
  *
  * <p>The script runs on another connection, which holds the write lock. So the replica shows the
  * rows as they were before the script.
@@ -58,11 +60,27 @@ public final class ExportReplay implements AutoCloseable {
   /** A later INSERT of the row has these values too. */
   private final Map<RowReference, List<String>> missingRowWarnings = new LinkedHashMap<>();
 
+  /** The later values that DELETEs have removed, unless the script inserts the row again. */
+  private final Map<RowReference, List<String>> deletedRowWarnings = new LinkedHashMap<>();
+
+  /** The values that the script has written to the rows of {@link #writtenInputs}. */
+  private final Map<RowReference, Map<Column, Value>> convertedValues = new HashMap<>();
+
   /** The cells that the script has written to the inputs of conversions. */
   private final Map<RowReference, RowState> writtenInputs = new HashMap<>();
 
   private final Set<Integer> writtenTableIds = new HashSet<>();
+
+  /**
+   * By table id, the milliseconds of the DELETEs. A key change or a REPLACE inserts in the same.
+   */
+  private final Map<Integer, Set<Long>> deleteMillisByTableId = new HashMap<>();
+
   private @Nullable Target target;
+
+  /** Whether the rows combine several authors' values, so that no author has checked UNIQUE. */
+  private boolean hasMultipleAuthors;
+
   private long nextInputClock = Long.MAX_VALUE / 2;
 
   /** What is read once the script has the write lock. */
@@ -85,8 +103,19 @@ public final class ExportReplay implements AutoCloseable {
     return sql.startsWith(ExportedSchema.PRAGMA_PREFIX);
   }
 
-  /** Returns false, and runs nothing, unless {@code sql} is an exported edit. */
+  /** Returns false, and runs nothing, unless {@code sql} is a statement that export generates. */
   public boolean tryReplayStatement(String sql) throws SQLException {
+    if (sql.startsWith(EditExporter.MULTIPLE_AUTHORS_SQL)) {
+      hasMultipleAuthors = true;
+      return true;
+    }
+    if (sql.startsWith(EditExporter.TEMPORARY_UPDATE_PREFIX)) {
+      Optional<String> translated = getTarget().translator.translateIdentifiers(sql);
+      if (translated.isPresent()) {
+        runner.executeUpdate(translated.get());
+      }
+      return true;
+    }
     Optional<ExportedEdit> edit = ExportedEdit.parseStatement(sql);
     if (edit.isPresent()) {
       new RowReplay(edit.get(), getTarget()).replayEdit();
@@ -96,9 +125,14 @@ public final class ExportReplay implements AutoCloseable {
 
   /** Describes each write that was omitted, or that can have replaced a later one. */
   public List<String> listWarnings() {
-    return Stream.concat(
-            warnings.stream(), missingRowWarnings.values().stream().flatMap(List::stream))
+    return Stream.of(List.of(warnings), missingRowWarnings.values(), deletedRowWarnings.values())
+        .flatMap(Collection::stream)
+        .flatMap(List::stream)
         .toList();
+  }
+
+  private static boolean isViolation(SQLException exception, String constraintKind) {
+    return String.valueOf(exception.getMessage()).contains(constraintKind + " constraint failed");
   }
 
   private Target getTarget() {
@@ -213,8 +247,8 @@ public final class ExportReplay implements AutoCloseable {
         if (!isReplayed) {
           warnings.add(describeOmission(describeValues(), "this site has deleted the row since"));
         }
-      } else {
-        replayValues();
+      } else if (!tryReplayValues()) {
+        return;
       }
       if (edit.kind() == Kind.INSERT && !isSuperseded) {
         replayed.addEntry(ReplayedWrites.ROW_COLUMN_ID, ROW_EXISTS, edit.clock());
@@ -225,10 +259,26 @@ public final class ExportReplay implements AutoCloseable {
       }
     }
 
+    /** As in a merge, a DELETE loses only to a later INSERT. */
     private void replayDelete(boolean isSuperseded, boolean isReplayed) throws SQLException {
-      List<Cell> laterCells =
-          stored.cells().stream().filter(cell -> findWriteClock(cell) > edit.clock()).toList();
-      if (!stored.isVisible() || (!isSuperseded && laterCells.isEmpty())) {
+      if (!stored.isVisible() || !isSuperseded) {
+        deletedRowWarnings.put(
+            reference,
+            stored.cells().stream()
+                .filter(cell -> stored.isVisible() && cell.value() != null)
+                .filter(
+                    cell ->
+                        findWriteClock(cell) > edit.clock()
+                            || replayed.isLaterRemoteWrite(cell.timestamp(), edit.clock()))
+                .map(cell -> describeReplacement("the DELETE", cell))
+                .toList());
+        deletedRowWarnings.remove(reference, List.of());
+        convertedValues.remove(reference);
+        if (stored.isVisible()) {
+          deleteMillisByTableId
+              .computeIfAbsent(table.getId(), id -> new HashSet<>())
+              .add(Timestamp.toEpochMillis(edit.clock()));
+        }
         runner.executeUpdate(statements.formatDelete(table, key));
         writtenInputs.remove(reference);
         missingRowWarnings.remove(reference);
@@ -237,15 +287,71 @@ public final class ExportReplay implements AutoCloseable {
         }
         return;
       }
-      if (!(isSuperseded && isReplayed)) {
-        warnings.add(describeOmission("the DELETE", "this site has a later write of the row"));
+      if (!isReplayed) {
+        warnings.add(describeOmission("the DELETE", "this site has inserted the row since"));
       }
-      // The script can have given the row temporary values.
-      Map<Column, Value> storedValues = new LinkedHashMap<>();
-      table.getCellColumns().forEach(column -> storedValues.put(column, getStoredValue(column)));
-      if (!storedValues.isEmpty()) {
-        runner.executeUpdate(statements.formatUpdate(table, key, storedValues));
+      hasMultipleAuthors = true;
+      restoreValues(table.getCellColumns());
+    }
+
+    /** The script can have given the {@code columns} temporary values. */
+    private void restoreValues(Collection<Column> columns) throws SQLException {
+      Map<Column, Value> previousValues = new LinkedHashMap<>();
+      columns.forEach(column -> previousValues.put(column, getPreviousValue(column)));
+      if (!previousValues.isEmpty()) {
+        executeWrite(statements.formatUpdate(table, key, previousValues));
       }
+    }
+
+    /** As in a merge, a row that violates a CHECK is stored. */
+    private long executeWrite(String sql) throws SQLException {
+      try {
+        return runner.executeUpdate(sql);
+      } catch (SQLException exception) {
+        if (!isViolation(exception, "CHECK")) {
+          throw exception;
+        }
+      }
+      runner.executeUpdate("PRAGMA ignore_check_constraints = ON");
+      try {
+        long rowCount = runner.executeUpdate(sql);
+        warnings.add(
+            Text.format(
+                "a statement for %s %s violated a CHECK, and was applied; see 'syncline violations'",
+                table.getName(), key));
+        return rowCount;
+      } finally {
+        runner.executeUpdate("PRAGMA ignore_check_constraints = OFF");
+      }
+    }
+
+    /** Returns false if it omits the statement. Only a merge can store a UNIQUE duplicate. */
+    private boolean tryReplayValues() throws SQLException {
+      int warningCount = warnings.size();
+      RowState previousInputs = writtenInputs.get(reference);
+      try {
+        replayValues();
+        return true;
+      } catch (SQLException exception) {
+        boolean replacesDeletedRow =
+            edit.kind() == Kind.INSERT
+                && deleteMillisByTableId
+                    .getOrDefault(table.getId(), Set.of())
+                    .contains(Timestamp.toEpochMillis(edit.clock()));
+        if (!hasMultipleAuthors || replacesDeletedRow || !isViolation(exception, "UNIQUE")) {
+          throw exception;
+        }
+      }
+      warnings.subList(warningCount, warnings.size()).clear();
+      warnings.add(describeOmission(describeValues(), "another row has one of its UNIQUE values"));
+      writtenInputs.compute(reference, (unused, inputs) -> previousInputs);
+      if (stored.isVisible()) {
+        restoreValues(
+            values.keySet().stream()
+                .flatMap(column -> translator.listAffectedColumns(table, column).stream())
+                .toList());
+      }
+      return false;
     }
 
     private void replayValues() throws SQLException {
@@ -264,9 +370,11 @@ public final class ExportReplay implements AutoCloseable {
             Optional<Cell> winner = findLaterWrite(column, clock);
             if (winner.isPresent()) {
               reportLaterWrite(column, winner.get());
+              hasMultipleAuthors = true;
               // The script can have given the column a temporary value.
-              affected.forEach(live -> liveValues.putIfAbsent(live, getStoredValue(live)));
+              affected.forEach(live -> liveValues.putIfAbsent(live, getPreviousValue(live)));
             } else {
+              reportLaterRemoteWrites(column, clock);
               inputs.add(new Cell(column.id(), inputTime, value));
               affected.forEach(live -> liveClocks.merge(live, clock, Math::max));
             }
@@ -290,13 +398,35 @@ public final class ExportReplay implements AutoCloseable {
                 .distinct()
                 .toList();
         addConstantDerivations(liveValues);
-        runner.executeUpdate(statements.formatInsert(table, key, liveValues, updatedColumns));
+        executeWrite(statements.formatInsert(table, key, liveValues, updatedColumns));
+        deletedRowWarnings.remove(reference);
+        if (!stored.isVisible()) {
+          recordInsertedRow(liveValues, liveClocks.keySet());
+        }
         missingRowWarnings.remove(reference);
       } else if (!liveValues.isEmpty()
-          && runner.executeUpdate(statements.formatUpdate(table, key, liveValues)) == 0) {
+          && executeWrite(statements.formatUpdate(table, key, liveValues)) == 0) {
         missingRowWarnings
             .computeIfAbsent(reference, unused -> new ArrayList<>())
             .add(describeOmission(describeValues(), "this site lacks the row"));
+      }
+      if (writtenInputs.containsKey(reference)) {
+        convertedValues.computeIfAbsent(reference, unused -> new HashMap<>()).putAll(liveValues);
+      }
+    }
+
+    /** The INSERT also stamps the columns that its author lacked, which no user has written. */
+    private void recordInsertedRow(Map<Column, Value> liveValues, Set<Column> writtenColumns) {
+      for (Column column : table.getCellColumns()) {
+        if (!writtenColumns.contains(column)) {
+          replayed.addEntry(column.id(), liveValues.getOrDefault(column, column.defaultValue()), 0);
+        }
+      }
+      if (replayed.isLaterRemoteWrite(stored.deleteTime(), edit.clock())) {
+        warnings.add(
+            Text.format(
+                "the INSERT of %s %s has restored a row whose DELETE can be later",
+                table.getName(), key));
       }
     }
 
@@ -313,16 +443,40 @@ public final class ExportReplay implements AutoCloseable {
           table, column, row.join(writtenInputs.getOrDefault(reference, row)));
     }
 
-    private Optional<Cell> findLaterWrite(Column column, long clock) {
+    /** Returns the stored cells that a write of {@code column} competes with. */
+    private Stream<Cell> streamCompetingCells(Column column) {
       ColumnLineage lineage = table.getLineage();
       return stored.cells().stream()
+          .filter(cell -> stored.isVisible())
           .filter(
               cell ->
                   cell.columnId() == column.id()
                       || lineage.replaces(cell.columnId(), column.id())
-                      || lineage.replaces(column.id(), cell.columnId()))
-          .filter(cell -> stored.isVisible() && findWriteClock(cell) > clock)
+                      || lineage.replaces(column.id(), cell.columnId()));
+    }
+
+    private Optional<Cell> findLaterWrite(Column column, long clock) {
+      return streamCompetingCells(column)
+          .filter(cell -> findWriteClock(cell) > clock)
           .max(Comparator.comparingLong(this::findWriteClock));
+    }
+
+    private void reportLaterRemoteWrites(Column column, long clock) {
+      streamCompetingCells(column)
+          .filter(cell -> replayed.isLaterRemoteWrite(cell.timestamp(), clock))
+          .filter(cell -> !Objects.equals(values.get(column), cell.value()))
+          .forEach(cell -> warnings.add(describeReplacement(describeValue(column), cell)));
+    }
+
+    private String describeReplacement(String write, Cell cell) {
+      Value value = cell.value();
+      return Text.format(
+          "%s in %s %s has replaced %s%s, which can be later; write it again to keep it",
+          write,
+          table.getName(),
+          key,
+          table.getColumn(cell.columnId()).name(),
+          value == null ? "" : " = " + literals.formatValue(value));
     }
 
     private long findWriteClock(Cell cell) {
@@ -346,6 +500,8 @@ public final class ExportReplay implements AutoCloseable {
       Cell cell = stored.isVisible() ? stored.findCell(column.id()) : null;
       if (clock < horizonClock
           && cell != null
+          && (cell.timestamp().clock() == 0
+              || cell.timestamp().siteId() == Migration.RESIDUAL_SITE_ID)
           && findWriteClock(cell) == 0
           && !value.equals(cell.value())) {
         warnings.add(
@@ -357,6 +513,13 @@ public final class ExportReplay implements AutoCloseable {
                 key,
                 literals.formatValue(getStoredValue(column))));
       }
+    }
+
+    /** Returns the script's last converted value of {@code column}, or else the stored one. */
+    private Value getPreviousValue(Column column) {
+      return convertedValues
+          .getOrDefault(reference, Map.of())
+          .getOrDefault(column, getStoredValue(column));
     }
 
     private Value getStoredValue(Column column) {

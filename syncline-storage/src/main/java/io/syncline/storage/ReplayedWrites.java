@@ -54,15 +54,23 @@ final class ReplayedWrites {
     return entry != null && value != null && entry.valueHash == hashValue(value);
   }
 
-  /** Returns when a user wrote {@code value}, whose timestamp is {@code time}, or 0. */
+  /**
+   * Returns a lower bound of the clock at which a user wrote {@code value}, whose timestamp is
+   * {@code time}. Another site's timestamp gives none, because it can be that of a replay there.
+   */
   long findWriteClock(int columnId, @Nullable Value value, @Nullable Timestamp time) {
-    long clock = time == null || time.siteId() == Migration.RESIDUAL_SITE_ID ? 0 : time.clock();
-    if (!isReplayed(columnId, value)) {
-      return clock;
+    if (isReplayed(columnId, value)) {
+      return Objects.requireNonNull(entriesByColumnId.get(columnId)).clock;
     }
-    long originalClock = Objects.requireNonNull(entriesByColumnId.get(columnId)).clock;
-    // The replay of an unchanged value leaves its timestamp.
-    return time != null && time.siteId() == siteId ? originalClock : Math.max(clock, originalClock);
+    return time != null && time.siteId() == siteId ? time.clock() : 0;
+  }
+
+  /** Returns whether {@code time} is another site's timestamp after {@code clock}. */
+  boolean isLaterRemoteWrite(@Nullable Timestamp time, long clock) {
+    return time != null
+        && time.siteId() != siteId
+        && time.siteId() != Migration.RESIDUAL_SITE_ID
+        && time.clock() > clock;
   }
 
   void addEntry(int columnId, Value value, long clock) {
