@@ -135,6 +135,26 @@ class BatchSchedulerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appliesUpdateOfARowWhoseReplaceIsHeld(boolean isUpdateFirst) {
+    fleet.commitBatch(source, "INSERT INTO job VALUES (1, 1, 'new')");
+    Replica reader = fleet.joinFrom(source);
+    fleet.commitBatch(source, "INSERT INTO job VALUES (2, 3, 'withheld')");
+    Batch replace = fleet.commitBatch(source, "REPLACE INTO job VALUES (1, 2, 'new')");
+    Batch update =
+        fleet.commitBatch(
+            fleet.joinFrom(source),
+            "UPDATE job SET state = 'done' WHERE id = 1; INSERT INTO ledger VALUES (1)");
+
+    for (Batch batch : isUpdateFirst ? List.of(update, replace) : List.of(replace, update)) {
+      ReplicaFixture.mergeBatches(reader, batch);
+      reader.replayBatches();
+    }
+    assertThat(readLedger(reader)).containsExactly(1);
+    assertThat(readInsertIds(reader, "state = 'done'")).isEqualTo(Map.of(1, 1));
+  }
+
+  @ParameterizedTest
   @EnumSource(WriterMode.class)
   void commitsLateBatchWithTheUpdateAndTheReleaseThatNeedIt(WriterMode mode) {
     insertJob(headquarters, 1, 0);

@@ -17,17 +17,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Changes subscriptions, pins and the schema in a random order, and checks each round: it removes
  * the unsigned partitions, reaches the pinned version, holds and repeats nothing, and erases no
- * local row.
+ * local row, and the tables that local triggers derive stay right.
  */
 final class GeneratedSubscriptionTest extends PartitionedFleetTestBase {
   private static final String LOCAL_SQL =
       """
       CREATE TABLE local_draft(region TEXT, id INTEGER, PRIMARY KEY(region, id));
       CREATE TABLE local_copy(region TEXT, id INTEGER, PRIMARY KEY(region, id));
-      CREATE TRIGGER local_insert AFTER INSERT ON marker BEGIN INSERT INTO local_copy VALUES (new.region, new.id); END;
+      CREATE TABLE local_key(search_id INTEGER PRIMARY KEY, region TEXT, id INTEGER, UNIQUE(region, id));
+      CREATE VIRTUAL TABLE local_search USING fts5(region, content='local_key', content_rowid='search_id');
+      CREATE TABLE local_total(amount REAL, change_count INTEGER);
+      INSERT INTO local_total VALUES (0, 0);
+      CREATE TABLE local_note(region TEXT, id INTEGER, body TEXT, PRIMARY KEY(region, id));
+      CREATE TRIGGER local_insert AFTER INSERT ON marker BEGIN
+        INSERT INTO local_copy VALUES (new.region, new.id);
+        INSERT INTO local_key(region, id) VALUES (new.region, new.id);
+        INSERT INTO local_search(rowid, region) SELECT search_id, region FROM local_key WHERE region = new.region AND id = new.id;
+        UPDATE local_total SET amount = amount + 0.1, change_count = change_count + 1;
+        INSERT OR REPLACE INTO local_note VALUES (new.region, new.id, '');
+      END;
       CREATE TRIGGER local_delete AFTER DELETE ON marker BEGIN
         DELETE FROM local_draft WHERE region = old.region AND id = old.id;
         DELETE FROM local_copy WHERE region = old.region AND id = old.id;
+        INSERT INTO local_search(local_search, rowid, region)
+          SELECT 'delete', search_id, region FROM local_key WHERE region = old.region AND id = old.id;
+        DELETE FROM local_key WHERE region = old.region AND id = old.id;
+        UPDATE local_total SET amount = amount - 0.1, change_count = change_count + 1;
+        DELETE FROM local_note WHERE region = old.region AND id = old.id;
       END""";
 
   private int latestVersion = 1;
@@ -117,6 +133,7 @@ final class GeneratedSubscriptionTest extends PartitionedFleetTestBase {
     laptop.draftCount +=
         site.getDatabase()
             .execute("INSERT OR IGNORE INTO local_draft SELECT region, id FROM marker");
+    site.getDatabase().execute("UPDATE local_note SET body = 'edited'");
     Subscription previous = site.getReplica().getSubscription();
     int pin = site.getReplica().getSchema().getPin().orElseThrow();
     long unsentCount = site.getReplica().getStatus().pendingEditCount();
@@ -136,5 +153,23 @@ final class GeneratedSubscriptionTest extends PartitionedFleetTestBase {
         .isEqualTo(laptop.draftCount);
     assertThat(queryStrings(site, "SELECT region || id FROM local_copy ORDER BY 1"))
         .isEqualTo(queryStrings(site, "SELECT region || id FROM marker ORDER BY 1"));
+    assertThat(
+            queryStrings(
+                site,
+                "SELECT k.region || id FROM local_search('northland OR southland OR eastland') AS s JOIN local_key AS k ON search_id = s.rowid ORDER BY 1"))
+        .isEqualTo(queryStrings(site, "SELECT region || id FROM marker ORDER BY 1"));
+    site.getDatabase()
+        .executeScript(
+            "INSERT INTO local_search(local_search, rank) VALUES ('integrity-check', 1)");
+    assertThat(site.getDatabase().queryLong("SELECT round(10 * amount) FROM local_total"))
+        .isEqualTo(site.getDatabase().queryLong("SELECT count(*) FROM marker"));
+    assertThat(
+            queryStrings(
+                site, "SELECT region || id FROM local_note WHERE body = 'edited' ORDER BY 1"))
+        .as("the notes of the markers that the laptop had before an earlier round")
+        .isEqualTo(
+            queryStrings(
+                site,
+                "SELECT region || id FROM marker JOIN local_draft USING (region, id) ORDER BY 1"));
   }
 }

@@ -76,6 +76,41 @@ class PartitionRemovalTest extends PartitionTestBase {
         .isEmpty();
   }
 
+  @Test
+  void archivesEditedRowsAndRestoresOnlyTheEditedColumns() {
+    createRows(
+        """
+        CREATE TABLE local_draft(draft_id INTEGER PRIMARY KEY, region TEXT UNIQUE, state TEXT, body TEXT);
+        CREATE TABLE local_tag(region TEXT, tag TEXT);
+        CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN
+          INSERT INTO local_draft(region, state) VALUES (new.region, new.state);
+          INSERT INTO local_tag VALUES (new.region, 'automatic');
+        END;
+        CREATE TRIGGER local_delete AFTER DELETE ON job BEGIN
+          DELETE FROM local_draft WHERE region = old.region;
+          DELETE FROM local_tag WHERE region = old.region;
+        END""");
+    fleet.commitSql(
+        laptop,
+        "UPDATE local_draft SET body = 'report' WHERE region = 'south'; INSERT INTO local_tag VALUES ('south', 'manual')");
+
+    changeSubscription("north");
+    assertThat(queryTexts(laptop, "SELECT region FROM local_draft")).containsExactly("north");
+    assertThat(queryTexts(laptop, "SELECT body FROM local_removed_local_draft"))
+        .containsExactly("report");
+    assertThat(queryTexts(laptop, FAILURE_SQL)).containsExactly("local_delete");
+    fleet.pushSql(headquarters, "UPDATE job SET state = 'done'");
+    changeSubscription("south");
+
+    assertThat(queryTexts(laptop, "SELECT state || ' ' || body FROM local_draft"))
+        .containsExactly("done report");
+    assertThat(
+            queryTexts(laptop, "SELECT name FROM sqlite_schema WHERE name GLOB 'local_removed_*'"))
+        .containsExactly("local_removed_local_tag");
+    assertThat(queryTexts(laptop, "SELECT tag FROM local_removed_local_tag"))
+        .containsExactly("manual");
+  }
+
   private void createRows(String localSql) {
     fleet.commitSql(laptop, localSql);
     fleet.pushSql(

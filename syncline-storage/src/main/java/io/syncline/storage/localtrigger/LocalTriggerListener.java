@@ -49,6 +49,7 @@ public final class LocalTriggerListener implements CommitListener {
   private final TriggerMonitor monitor;
   private final RowChangeQueue queue;
   private final Map<Integer, QueuedTable> tablesById = new HashMap<>();
+  private boolean canGainPartitions;
 
   public LocalTriggerListener(
       Database database, LocalTriggerSchema schema, TriggerMonitor monitor) {
@@ -60,9 +61,11 @@ public final class LocalTriggerListener implements CommitListener {
 
   /**
    * Runs a {@link PartitionRemoval} of the rows outside {@code subscription}, and returns the
-   * tables that it has changed. Call it before any change is queued.
+   * tables that it has changed. Call it before any change is queued. The next {@link #applyChanges}
+   * then restores the {@link RemovedRowArchive} of each partition that the site regains.
    */
   public List<Table> removeOtherPartitions(Catalog catalog, Subscription subscription) {
+    canGainPartitions = true;
     return new PartitionRemoval(database, schema, monitor, subscription, this::createTarget)
         .removeRows(catalog.getLiveTables());
   }
@@ -143,6 +146,10 @@ public final class LocalTriggerListener implements CommitListener {
   public void applyChanges() {
     queue.applyChanges();
     tablesById.clear();
+    if (canGainPartitions) {
+      canGainPartitions = false;
+      RemovedRowArchive.restoreArchives(database);
+    }
   }
 
   private static long getClock(@Nullable Timestamp time) {

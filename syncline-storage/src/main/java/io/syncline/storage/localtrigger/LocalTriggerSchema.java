@@ -156,6 +156,10 @@ public final class LocalTriggerSchema {
     return streamTriggers(tableName).filter(trigger -> trigger.hasTriggerEvent("DELETE"));
   }
 
+  Stream<SchemaObject> streamInsertTriggers() {
+    return triggers.stream().filter(trigger -> trigger.hasTriggerEvent("INSERT"));
+  }
+
   private List<TriggerQuery> getQueries(String tableName) {
     return queriesByTable.computeIfAbsent(
         tableName,

@@ -9,23 +9,33 @@ import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.localtrigger.RemovedRowArchive.LostRow;
 import io.syncline.storage.row.SubscribedRows;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.schema.TableInfo;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * Deletes the rows of the partitions that a site leaves from the tables that local triggers
- * observe. No user has deleted them, so the triggers may change only the local tables that get
- * their rows back if the same rows are inserted again.
+ * observe. No user has deleted them, so the triggers must erase no row that only the application
+ * can write again.
+ *
+ * <p>Each local table that an INSERT trigger writes follows the DELETEs, because the INSERTs of a
+ * regained partition require that. Its rows that those would not recreate are archived. Any other
+ * local table that would lose a row stays unchanged.
  */
 final class PartitionRemoval {
   private static final String PROBLEM =
       "the site has left a partition, and the trigger could not change %s for its rows, because inserting them again would not undo that";
+  private static final String ARCHIVE_PROBLEM =
+      "the site has left a partition, and the trigger deleted local rows that inserting the partition's rows again would not recreate; %s has them until they are restored";
   private static final List<String> EVENTS = List.of("INSERT", "UPDATE", "DELETE");
 
   private final Database database;
@@ -65,8 +75,26 @@ final class PartitionRemoval {
             .flatMap(name -> SchemaObject.find(database, "table", name).stream())
             .filter(this::tryCopyRows)
             .toList();
-    List<SchemaObject> keptOutputs =
-        outputs.isEmpty() ? List.of() : findUnrecreatedOutputs(tables, outputs);
+    Set<String> derivedNames =
+        schema
+            .streamInsertTriggers()
+            .flatMap(trigger -> findOutputNames(trigger).stream())
+            .collect(Collectors.toSet());
+    Predicate<SchemaObject> isDerived =
+        output -> derivedNames.contains(SqlText.foldCase(output.name()));
+    Map<SchemaObject, List<LostRow>> lostRowsByOutput =
+        outputs.isEmpty() ? Map.of() : findLostRows(tables, outputs, isDerived);
+    List<SchemaObject> keptOutputs = new ArrayList<>();
+    Map<SchemaObject, String> archiveNamesByOutput = new LinkedHashMap<>();
+    lostRowsByOutput.forEach(
+        (output, rows) -> {
+          if (isDerived.test(output)) {
+            archiveNamesByOutput.put(
+                output, createArchive(output).saveRows(getCopyName(output.name()), rows));
+          } else {
+            keptOutputs.add(output);
+          }
+        });
     keptOutputs.stream().filter(output -> !isVirtual(output)).forEach(this::createGuards);
     deleteRows(tables);
     for (SchemaObject output : keptOutputs) {
@@ -78,7 +106,7 @@ final class PartitionRemoval {
       }
     }
     outputs.forEach(output -> database.executeScript("DROP TABLE " + getCopyName(output.name())));
-    triggers.forEach(trigger -> listTrigger(trigger, keptOutputs));
+    triggers.forEach(trigger -> listTrigger(trigger, keptOutputs, archiveNamesByOutput));
     return tables;
   }
 
@@ -105,28 +133,38 @@ final class PartitionRemoval {
     }
   }
 
-  /** Deletes and inserts the removed rows, and undoes that. */
-  private List<SchemaObject> findUnrecreatedOutputs(
-      List<Table> tables, List<SchemaObject> outputs) {
+  /**
+   * Deletes and inserts the removed rows, and undoes that. Omits the outputs that lose no row, and
+   * the derived ones whose rows are only updated, such as totals and counters.
+   */
+  private Map<SchemaObject, List<LostRow>> findLostRows(
+      List<Table> tables, List<SchemaObject> outputs, Predicate<SchemaObject> isDerived) {
     return monitor.callAndRollBack(
         () -> {
           List<StagedChanges.Target> targets = tables.stream().map(this::copyRemovedRows).toList();
           deleteRows(tables);
+          List<SchemaObject> comparedOutputs =
+              outputs.stream().filter(isDerived.negate().or(this::hasFewerRows)).toList();
           targets.forEach(
               target -> queue.addTable(target).addInserts(getCopyName(target.tableName())));
           queue.applyChanges();
-          return outputs.stream()
-              .filter(
-                  output ->
-                      database.queryLong(
-                              Text.format(
-                                  "SELECT 1 FROM (SELECT %1$s FROM %2$s EXCEPT SELECT %1$s FROM main.%3$s)",
-                                  joinColumnNames(output),
-                                  getCopyName(output.name()),
-                                  quoteIdentifier(output.name())))
-                          != 0)
-              .toList();
+          Map<SchemaObject, List<LostRow>> rowsByOutput = new LinkedHashMap<>();
+          for (SchemaObject output : comparedOutputs) {
+            rowsByOutput.put(
+                output, createArchive(output).findLostRows(getCopyName(output.name())));
+          }
+          rowsByOutput.values().removeIf(List::isEmpty);
+          return rowsByOutput;
         });
+  }
+
+  private boolean hasFewerRows(SchemaObject output) {
+    return database.queryLong("SELECT count(*) FROM main." + quoteIdentifier(output.name()))
+        < database.queryLong("SELECT count(*) FROM " + getCopyName(output.name()));
+  }
+
+  private RemovedRowArchive createArchive(SchemaObject output) {
+    return new RemovedRowArchive(database, output.name());
   }
 
   /**
@@ -179,14 +217,29 @@ final class PartitionRemoval {
             quoteIdentifier(output.name()), joinColumnNames(output), getCopyName(output.name())));
   }
 
-  private void listTrigger(SchemaObject trigger, List<SchemaObject> keptOutputs) {
-    List<String> names =
-        keptOutputs.stream()
-            .map(SchemaObject::name)
-            .filter(name -> findOutputNames(trigger).contains(SqlText.foldCase(name)))
+  private void listTrigger(
+      SchemaObject trigger,
+      List<SchemaObject> keptOutputs,
+      Map<SchemaObject, String> archiveNamesByOutput) {
+    Set<String> outputNames = findOutputNames(trigger);
+    Predicate<SchemaObject> isWritten =
+        output -> outputNames.contains(SqlText.foldCase(output.name()));
+    List<String> keptNames =
+        keptOutputs.stream().filter(isWritten).map(SchemaObject::name).toList();
+    List<String> archiveNames =
+        archiveNamesByOutput.keySet().stream()
+            .filter(isWritten)
+            .map(archiveNamesByOutput::get)
             .toList();
-    if (!names.isEmpty()) {
-      monitor.listTrigger(trigger, Text.format(PROBLEM, String.join(", ", names)));
+    List<String> problems = new ArrayList<>();
+    if (!keptNames.isEmpty()) {
+      problems.add(Text.format(PROBLEM, String.join(", ", keptNames)));
+    }
+    if (!archiveNames.isEmpty()) {
+      problems.add(Text.format(ARCHIVE_PROBLEM, String.join(", ", archiveNames)));
+    }
+    if (!problems.isEmpty()) {
+      monitor.listTrigger(trigger, String.join("; ", problems));
     }
   }
 

@@ -219,8 +219,10 @@ final class RowDependencies {
         rowsByTableId
             .computeIfAbsent(table.getId(), id -> new TableRows(stores.database, table))
             .containsRow(row.key());
+    // A restored site shows its own UPDATEs on the rows of its backup.
     boolean isInsertUnapplied =
         seen.kind() == SeenInsert.Kind.NAMED
+            && header.siteId() != stores.siteId
             && seen.time().siteId() != header.siteId()
             && seen.time().clock()
                 > appliedClocksBySiteId.computeIfAbsent(
@@ -235,7 +237,9 @@ final class RowDependencies {
             state.hasUnsealedEdits ? stores.unsealedRows.findEdits(table, row.key()) : null);
     if ((isStored && deleteClock == 0)
         || (times.isVisible() && getClock(times.insertTime()) >= deleteClock)) {
-      if (!isInsertUnapplied || !namesLaterInsert(seen, times, state.horizon)) {
+      if (!isInsertUnapplied
+          || !namesLaterInsert(seen, times, state.horizon)
+          || replacesRow(seen, times, events)) {
         return null;
       }
       events.removeIf(event -> event.clock() < seen.time().clock());
@@ -507,6 +511,20 @@ final class RowDependencies {
         && !Migration.isReservedSiteId(seen.time().siteId())
         && seen.time().clock() >= horizon.clock()
         && seen.time().clock() > getClock(row.insertTime());
+  }
+
+  /**
+   * Returns whether the INSERT that {@code seen} names has arrived, and no DELETE of {@code row}
+   * has. It then continues that row, as a REPLACE does, so an UPDATE need not await it.
+   */
+  private static boolean replacesRow(SeenInsert seen, RowState row, List<Event> events) {
+    return events.stream().anyMatch(event -> event.clock() == seen.time().clock())
+        && events.stream()
+            .noneMatch(
+                event ->
+                    event.isDelete()
+                        && event.clock() > getClock(row.insertTime())
+                        && event.clock() <= seen.time().clock());
   }
 
   private static RowState joinRowTimes(

@@ -2,6 +2,7 @@ package io.syncline.sync.bootstrap;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.SynclineException;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.Replica;
 import io.syncline.storage.changes.ChangedRowsMerger;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -181,9 +183,14 @@ final class ChangedRowsDownload {
                     .build());
   }
 
-  /** A snapshot has no unsealed edit, so the copy must start between a seal and the next save. */
   private void copyReplica(Replica replica) {
+    copyReplica(
+        replica, snapshotFile, services.getSite().getFileCopier()::copyDatabase, clockCheck);
+  }
 
+  /** A snapshot has no unsealed edit, so the copy must start between a seal and the next save. */
+  static void copyReplica(
+      Replica replica, Path target, BiConsumer<Database, Path> copier, Runnable clockCheck) {
     for (int attemptIndex = 0; attemptIndex < MAX_SEAL_ATTEMPT_COUNT; attemptIndex++) {
       replica.sealEdits(clockCheck);
       if (replica
@@ -191,10 +198,7 @@ final class ChangedRowsDownload {
           .callInSnapshot(
               () ->
                   replica.getOutbox().isEmpty()
-                      && replica.tryWriteSnapshot(
-                          snapshotFile,
-                          SnapshotFilter.NONE,
-                          services.getSite().getFileCopier()::copyDatabase))) {
+                      && replica.tryWriteSnapshot(target, SnapshotFilter.NONE, copier))) {
         return;
       }
     }

@@ -17,7 +17,6 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.rebuild.RebuildPipeline;
 import io.syncline.storage.rebuild.load.ReplacementNeededException;
 import io.syncline.storage.row.GarbageCollectionHorizon;
-import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.storage.sqlite.DatabaseInUseException;
 import io.syncline.sync.connection.SnapshotExchange;
 import io.syncline.sync.files.DurableFiles;
@@ -234,8 +233,9 @@ public final class SnapshotCatchUp {
     }
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       Path file = scratch.path().resolve("subscription.db");
-      replica.writeSnapshot(
-          file, new SnapshotFilter(0, 0, held.intersectWith(site.getSubscription())), clockCheck);
+      ChangedRowsDownload.copyReplica(replica, file, DatabaseFiles::copyPages, clockCheck);
+      SubscriptionCopier.restrictSnapshot(
+          file, held.intersectWith(site.getSubscription()), replica.getSchema().getClock());
       Optional<MergeResult> result =
           replaceContents(replica, file, /* canDecline= */ false, clockCheck);
       replica.makeDurable();
@@ -243,7 +243,10 @@ public final class SnapshotCatchUp {
     }
   }
 
-  /** Like {@link #loadSnapshot}, unless the replica already has the site's signed subscription. */
+  /**
+   * Like {@link #loadSnapshot}, unless the replica already has the site's signed subscription. If a
+   * failing migration prevents that, it only calls {@link #removePartitions}.
+   */
   public CompletableFuture<Optional<MergeResult>> changeSubscription(
       Link link, TransferProgress progress, Runnable clockCheck) {
     isFirstSnapshot = false;
@@ -265,7 +268,31 @@ public final class SnapshotCatchUp {
             isCurrent ->
                 isCurrent
                     ? CompletableFuture.completedFuture(Optional.empty())
-                    : downloadAndLoad(link, progress, clockCheck, 0));
+                    : downloadAndLoad(link, progress, clockCheck, 0))
+        .exceptionallyCompose(
+            failure -> removePartitionsAfterFailure(Futures.unwrapFailure(failure), clockCheck));
+  }
+
+  /** Fails with {@code cause} unless the site has a pending migration and a removed partition. */
+  private CompletableFuture<Optional<MergeResult>> removePartitionsAfterFailure(
+      RuntimeException cause, Runnable clockCheck) {
+    if (!(cause instanceof SynclineException) || cause instanceof TransportException) {
+      throw cause;
+    }
+    return services
+        .getReplica()
+        .submit(
+            replica ->
+                replica.getSchema().getVersion() < replica.getSchema().getLatestVersion()
+                    && !services.getSite().getSubscription().covers(replica.getSubscription()))
+        .thenCompose(
+            isRemovalDue -> {
+              if (!isRemovalDue) {
+                throw cause;
+              }
+              LOGGER.info("cannot load a depot's snapshot: {}", cause.getMessage());
+              return removePartitions(clockCheck);
+            });
   }
 
   private CompletableFuture<Optional<MergeResult>> downloadAndLoad(
