@@ -68,6 +68,7 @@ class StatementRecorder:
     def __init__(self, engine: sqlalchemy.engine.Engine) -> None:
         self.statements: list[str] = []
         self.table_names: set[str] = set()
+        self.is_enabled = True
         sqlalchemy.event.listen(engine, "before_cursor_execute", self.start_statement, named=True)
         sqlalchemy.event.listen(engine, "after_cursor_execute", self.record_statement, named=True)
 
@@ -85,6 +86,8 @@ class StatementRecorder:
     def record_statement(
         self, cursor: sqlite3.Cursor, statement: str, parameters: Any, executemany: bool, **_: Any
     ) -> None:
+        if not self.is_enabled:
+            return
         if VERSION_TABLE in self.table_names or re.match(r"PRAGMA \w+\.\w+_(x?info|list)\(", statement):
             return
         if cursor.description is None:
@@ -110,22 +113,25 @@ def list_revisions(config: Config) -> list[Script]:
     return revisions
 
 
-def record_revisions(config: Config, scratch_file: Path) -> dict[str, str]:
-    """Return the SQL of each revision by file name. The nth revision is schema version n."""
+def record_revisions(config: Config, scratch_file: Path, output_directory: Path) -> dict[str, str]:
+    """Return the SQL of each revision by file name. The nth is schema version n. One whose file exists only runs."""
     engine = sqlalchemy.create_engine(
         f"sqlite:///{scratch_file}", poolclass=sqlalchemy.pool.NullPool, connect_args={"factory": PlaceholderConnection}
     )
-    sqlalchemy.engine.CursorResult.rowcount = property(get_library_row_count)
+    original_row_count = sqlalchemy.engine.CursorResult.rowcount
     config.attributes["engine"] = engine
     recorder = StatementRecorder(engine)
     sql_by_name = {}
     for version, revision in enumerate(list_revisions(config), start=1):
+        name = f"V{version}__{Path(revision.path).stem}.sql"
+        recorder.is_enabled = not (output_directory / name).exists()
+        sqlalchemy.engine.CursorResult.rowcount = (
+            property(get_library_row_count) if recorder.is_enabled else original_row_count
+        )
         recorder.statements.clear()
         command.upgrade(config, revision.revision)
         # A statement can end with a comment, so the semicolon has its own line.
-        sql_by_name[f"V{version}__{Path(revision.path).stem}.sql"] = FILE_HEADER + "".join(
-            f"{sql}\n;\n" for sql in recorder.statements
-        )
+        sql_by_name[name] = FILE_HEADER + "".join(f"{sql}\n;\n" for sql in recorder.statements)
     return sql_by_name
 
 
@@ -136,7 +142,9 @@ def main() -> None:
     options = parser.parse_args()
     try:
         with tempfile.TemporaryDirectory() as directory:
-            sql_by_name = record_revisions(Config(options.config), Path(directory, "scratch.db"))
+            sql_by_name = record_revisions(
+                Config(options.config), Path(directory, "scratch.db"), options.output_directory
+            )
     except util.CommandError as error:
         sys.exit(f"error: {error}")
     options.output_directory.mkdir(parents=True, exist_ok=True)

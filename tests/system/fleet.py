@@ -70,6 +70,13 @@ def get_class_path(launcher: Path = LAUNCHER) -> str:
     return str(directory.parent / "lib/*" if directory.name == "bin" else directory / "build/runtime/lib/*")
 
 
+def copy_installation(directory: Path) -> Path:
+    """Return the launcher of a copy in `directory`, for an account that may not read the checkout."""
+    for name in "bin", "conf", "lib":
+        shutil.copytree(Path(get_class_path()).parents[1] / name, directory / "installation" / name)
+    return directory / "installation/bin/syncline"
+
+
 def get_skewed_environment(offset: str) -> dict[str, str]:
     """Environment that shifts only the wall clock by `offset`, such as '+2h'."""
     libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")

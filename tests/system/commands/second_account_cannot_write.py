@@ -12,7 +12,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, HEADQUARTERS, LAUNCHER, MissingPrerequisite, check_equal, run_scenario, wait_until
+from fleet import Fleet, HEADQUARTERS, MissingPrerequisite, check_equal, copy_installation, run_scenario, wait_until
 from support.recovery import JOB_SQL
 
 SERVICE_USER_ID = 65534
@@ -29,7 +29,7 @@ def save_under_second_account(fleet: Fleet, is_control: bool) -> None:
         raise MissingPrerequisite("changing the user id needs root")
     os.umask(0o022)
     fleet.launcher = fleet.root / "service-launcher"
-    service_command = shlex.join([*get_setpriv_command(SERVICE_USER_ID), str(LAUNCHER)])
+    service_command = shlex.join([*get_setpriv_command(SERVICE_USER_ID), str(copy_installation(fleet.root))])
     fleet.launcher.write_text(f'#!/bin/sh\nexec {service_command} "$@"\n')
     fleet.launcher.chmod(0o755)
     directory = fleet.root / HEADQUARTERS

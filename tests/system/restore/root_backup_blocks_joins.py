@@ -13,7 +13,16 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, HEADQUARTERS, LAUNCHER, MissingPrerequisite, check_equal, check_true, run_scenario
+from fleet import (
+    Fleet,
+    HEADQUARTERS,
+    LAUNCHER,
+    MissingPrerequisite,
+    check_equal,
+    check_true,
+    copy_installation,
+    run_scenario,
+)
 from support.recovery import JOB_SQL
 
 
@@ -28,7 +37,7 @@ def join_after_backup(fleet: Fleet, is_control: bool) -> None:
         raise MissingPrerequisite("changing the user id needs root")
     service_launcher = fleet.root / "service-launcher"
     service_launcher.write_text(
-        f'#!/bin/sh\nexec setpriv --reuid 65534 --regid 65534 --clear-groups {shlex.quote(str(LAUNCHER))} "$@"\n'
+        f'#!/bin/sh\nexec setpriv --reuid 65534 --regid 65534 --clear-groups {shlex.quote(str(copy_installation(fleet.root)))} "$@"\n'
     )
     service_launcher.chmod(0o755)
     os.chown(fleet.root, 65534, 65534)

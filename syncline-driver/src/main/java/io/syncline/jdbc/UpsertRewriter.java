@@ -28,8 +28,8 @@ import java.util.stream.Collectors;
  * only if the conflict target repeats its predicate, which changes with the exempt keys.
  *
  * <p>No upsert clause finds an exempt row, so the statement's OR IGNORE or OR REPLACE would handle
- * that conflict instead. Where this can happen, the statement runs with OR ABORT: it has SQLite's
- * result if it needs no OR clause, and otherwise fails without a change.
+ * that conflict instead. Where this can happen, the statement runs without that clause: it has
+ * SQLite's result if it needs no OR clause, and otherwise fails without a change.
  */
 final class UpsertRewriter {
   private static final int MAX_CACHED_COUNT = 64;
@@ -135,17 +135,39 @@ final class UpsertRewriter {
         < constraints.size();
   }
 
-  /** Writes OR ABORT for an OR clause that acts differently from one of {@code clauses}. */
-  private static void replaceOrClause(
-      StringBuilder sql, SqlStatement statement, List<Clause> clauses) {
+  /**
+   * Removes an OR clause that acts differently from one of {@code clauses}. SQLite lets it override
+   * the clauses of tables and triggers, so OR ABORT replaces it if one of those has the other
+   * action.
+   */
+  private void replaceOrClause(StringBuilder sql, SqlStatement statement, List<Clause> clauses)
+      throws SQLException {
     List<Token> head = new TokenCursor(statement.getTokens()).readUntil("INTO");
     Token action = head.get(head.size() - 1);
     if (action.matches("REPLACE")
         ? !clauses.isEmpty()
         : action.matches("IGNORE") && clauses.stream().anyMatch(Clause::isUpdate)) {
-      boolean hasOrKeyword = head.size() > 1 && head.get(head.size() - 2).matches("OR");
-      sql.replace(action.start(), action.getEnd(), hasOrKeyword ? "ABORT" : "INSERT OR ABORT");
+      boolean hasOrKeyword = head.size() > 2 && head.get(head.size() - 2).matches("OR");
+      boolean hasOtherAction = hasConflictClause(action.matches("REPLACE") ? "IGNORE" : "REPLACE");
+      sql.replace(
+          head.get(head.size() - (hasOrKeyword ? 3 : 1)).start(),
+          action.getEnd(),
+          hasOtherAction ? "INSERT OR ABORT" : "INSERT");
     }
+  }
+
+  private boolean hasConflictClause(String action) throws SQLException {
+    return connection
+        .queryTexts(
+            "SELECT sql FROM (SELECT name, sql FROM sqlite_schema UNION ALL SELECT name, sql FROM sqlite_temp_schema) WHERE name NOT GLOB '_syncline_*' AND instr(upper(sql), ?)",
+            action)
+        .stream()
+        .map(SqlStatement::parse)
+        .anyMatch(
+            definition ->
+                definition.containsSequence("OR", action)
+                    || definition.containsSequence("CONFLICT", action)
+                    || definition.containsSequence(action, "INTO"));
   }
 
   private List<UniqueConstraint> readConstraints(InsertTarget target) throws SQLException {

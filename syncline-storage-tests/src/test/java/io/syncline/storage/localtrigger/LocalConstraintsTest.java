@@ -165,6 +165,31 @@ class LocalConstraintsTest {
     assertThat(readDefinitions(joined)).isEqualTo(definitions);
   }
 
+  /**
+   * Each transaction replaces the receipt and uses up the stock. A merge fires its DELETE first.
+   */
+  @Test
+  void requiresCheckOnlyAfterTheLastChange() {
+    fleet.migrate(
+        """
+        CREATE TABLE local_stock(hours CHECK (hours >= 0)); INSERT INTO local_stock VALUES (0);
+        CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN UPDATE local_stock SET hours = hours + new.hours; END;
+        CREATE TRIGGER local_delete AFTER DELETE ON job BEGIN UPDATE local_stock SET hours = hours - old.hours; END""");
+    Random random = new Random(1);
+    for (int step = 1; step <= 8; step++) {
+      fleet.editRows(
+          fleet.headquarters,
+          Text.format(
+              "INSERT INTO job(id, hours) VALUES (%1$d, %1$d * 10); DELETE FROM job WHERE id = %1$d - 1; INSERT INTO job(id, hours) SELECT -%1$d, %2$d - hours FROM local_stock",
+              step, random.nextInt(5)));
+      fleet.syncAll();
+      Database laptop = fleet.laptop.getDatabase();
+      assertThat(laptop.queryLong("SELECT hours FROM local_stock"))
+          .isEqualTo(laptop.queryLong("SELECT sum(hours) FROM job"));
+      assertThat(TriggerFailureLog.listWarnings(laptop)).isEmpty();
+    }
+  }
+
   @Test
   void swapOfMirroredValuesRunsNoAction() {
     fleet.migrate(
@@ -224,7 +249,8 @@ class LocalConstraintsTest {
             CREATE TABLE local_copy(id %s);
             CREATE TABLE local_child(id REFERENCES local_copy ON DELETE CASCADE);
             CREATE TRIGGER local_child_delete AFTER DELETE ON local_child BEGIN SELECT is_valid(old.id); END;
-            CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN DELETE FROM local_copy; INSERT INTO local_copy VALUES (new.id); END""",
+            CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN DELETE FROM local_copy; INSERT INTO local_copy VALUES (new.id);
+              INSERT INTO local_child VALUES (new.id); END""",
             constraintSql));
 
     fleet.editRows(fleet.headquarters, "INSERT INTO job(id) VALUES (1)");

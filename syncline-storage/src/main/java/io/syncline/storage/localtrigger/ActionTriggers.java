@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -44,6 +45,16 @@ public final class ActionTriggers {
     tableNames = new ArrayList<>(writtenNames.stream().map(SqlText::foldCase).distinct().toList());
     references = readReferences(database, tableNames);
     references.entrySet().removeIf(entry -> !hasParentColumns(entry.getKey(), entry.getValue()));
+  }
+
+  /** Omits each ON DELETE action whose child is not one of the case-folded {@code childNames}. */
+  void restrictDeleteActions(Set<String> childNames) {
+    references
+        .keySet()
+        .removeIf(
+            reference ->
+                reference.event().equals("DELETE")
+                    && !childNames.contains(foldCase(reference.childName())));
   }
 
   public boolean isEmpty() {

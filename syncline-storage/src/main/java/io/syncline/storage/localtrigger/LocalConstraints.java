@@ -1,39 +1,81 @@
 package io.syncline.storage.localtrigger;
 
 import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.sql.TokenEditor;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.schema.ObjectDependencies;
 import io.syncline.storage.schema.SchemaObject;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Applies the CHECK constraints and foreign-key actions of the local tables that triggers write,
  * while sync writes replicated rows, to which neither applies.
+ *
+ * <p>A merged key change fires DELETE triggers, so an ON DELETE action reaches only the tables that
+ * triggers fill. The rows of other tables are the application's, and nothing would recreate them.
  */
 final class LocalConstraints {
   private final Database database;
   private final Runnable reloadListener;
   private final ActionTriggers actions;
-  private final boolean hasChecks;
+  private final List<SchemaObject> checkedTables;
 
   /** {@code reloadListener} runs after each reload of the schema. */
   LocalConstraints(Database database, List<SchemaObject> triggers, Runnable reloadListener) {
     this.database = database;
     this.reloadListener = reloadListener;
-    ObjectDependencies dependencies =
-        new ObjectDependencies(SchemaObject.readApplicationObjects(database));
+    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
+    ObjectDependencies dependencies = new ObjectDependencies(objects);
     Set<String> writtenNames = new TreeSet<>();
     triggers.forEach(
         trigger -> writtenNames.addAll(dependencies.findWrittenNames(trigger.parseSql())));
     actions = new ActionTriggers(database, writtenNames);
-    hasChecks = !listCheckedTables(List.copyOf(writtenNames)).isEmpty();
+    // A migration has detached the triggers that it fires from the schema.
+    actions.restrictDeleteActions(
+        listFilledNames(Stream.concat(objects.stream(), triggers.stream()).toList()));
+    checkedTables = listCheckedTables(List.copyOf(writtenNames));
+  }
+
+  /** Returns the case-folded names of the tables into which a trigger inserts. */
+  private static Set<String> listFilledNames(List<SchemaObject> objects) {
+    Set<String> names = new TreeSet<>();
+    for (SchemaObject trigger : objects.stream().filter(SchemaObject::isTrigger).toList()) {
+      for (TokenCursor cursor = new TokenCursor(trigger.parseSql().getTokens());
+          cursor.hasNext(); ) {
+        if (cursor.readToken().matches("INTO")) {
+          names.add(SqlText.foldCase(cursor.readToken().getName()));
+        }
+      }
+    }
+    return names;
+  }
+
+  /** Returns whether each row of the triggers' tables is known to satisfy its CHECKs. */
+  boolean areChecksSatisfied() {
+    try {
+      return checkedTables.stream()
+          .allMatch(
+              table ->
+                  database
+                      .queryList(
+                          "PRAGMA quick_check(" + SqlText.quoteIdentifier(table.name()) + ")",
+                          row -> row.getString(0))
+                      .equals(List.of("ok")));
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      return false; // A table needs a function or collation of the application.
+    }
   }
 
   boolean hasActions() {
@@ -41,7 +83,7 @@ final class LocalConstraints {
   }
 
   boolean isEmpty() {
-    return !hasChecks && !hasActions();
+    return checkedTables.isEmpty() && !hasActions();
   }
 
   /**
@@ -54,7 +96,7 @@ final class LocalConstraints {
       List<String> tableNames, RecursionGuards guards, String actionConditionSql, Runnable work) {
     Runnable workWithActions =
         hasActions() ? () -> actions.runWithActions(guards, actionConditionSql, work) : work;
-    if (hasChecks) {
+    if (!checkedTables.isEmpty()) {
       runWithChecks(listCheckedTables(tableNames), workWithActions);
     } else {
       workWithActions.run();

@@ -37,6 +37,12 @@ public final class TriggerMonitor {
   private static final TriggerFiring ALTERNATIVE_FIRING =
       new TriggerFiring("", "", TriggerFiring.ANY_ROW);
 
+  /** Has failed if a CHECK was still violated after the last change of an earlier attempt. */
+  private static final TriggerFiring DEFERRED_CHECK_FIRING =
+      new TriggerFiring("", "CHECK", TriggerFiring.ANY_ROW);
+
+  private static final String CHECK_ERROR_PREFIX = "CHECK constraint failed";
+
   private final Database database;
   private final List<MonitoredTrigger> triggers = new ArrayList<>();
   private final TriggerFailureLog failureLog = new TriggerFailureLog();
@@ -55,6 +61,7 @@ public final class TriggerMonitor {
   private @Nullable TriggerFiring runningFiring;
 
   private int runningTriggerIndex;
+  private boolean hasDeferredCheck;
 
   public TriggerMonitor(Database database) {
     this(database, () -> {});
@@ -189,8 +196,13 @@ public final class TriggerMonitor {
           currentDuplicates = duplicates;
           try {
             writes.accept(duplicates);
+            if (hasDeferredCheck && !Objects.requireNonNull(constraints).areChecksSatisfied()) {
+              throw new TriggerFailureException(
+                  List.of(new TriggerFailure(DEFERRED_CHECK_FIRING, CHECK_ERROR_PREFIX)), null);
+            }
             duplicates.checkAndFinish();
           } finally {
+            hasDeferredCheck = false;
             currentDuplicates = null;
           }
         });
@@ -217,17 +229,33 @@ public final class TriggerMonitor {
 
   /**
    * Runs {@code write}. Each failed attempt defers one more constraint or skips one more trigger.
+   * Sync reorders its authors' changes, so a CHECK need hold only after the last one. If it does
+   * not, the transaction is repeated, and skips each firing that violates it.
    */
   void writeRow(Runnable write, TransientDuplicates duplicates) {
-    for (Optional<TriggerFailure> failure = tryStatement(write);
-        failure.isPresent();
-        failure = tryStatement(write)) {
-      if (!duplicates.tryDeferConstraint(failure.get())) {
-        skippedFirings.put(failure.get().firing(), failure.get().error());
+    boolean ignoresChecks = false;
+    try {
+      for (Optional<TriggerFailure> failure = tryStatement(write);
+          failure.isPresent();
+          failure = tryStatement(write)) {
+        if (!ignoresChecks
+            && currentDuplicates != null
+            && failure.get().error().startsWith(CHECK_ERROR_PREFIX)
+            && TriggerRetry.findError(DEFERRED_CHECK_FIRING) == null) {
+          database.executeScript("PRAGMA ignore_check_constraints = ON");
+          ignoresChecks = true;
+          hasDeferredCheck = true;
+        } else if (!duplicates.tryDeferConstraint(failure.get())) {
+          skippedFirings.put(failure.get().firing(), failure.get().error());
+        }
+      }
+      skippedFirings.clear();
+      duplicates.finishChange();
+    } finally {
+      if (ignoresChecks) {
+        database.executeScript("PRAGMA ignore_check_constraints = OFF");
       }
     }
-    skippedFirings.clear();
-    duplicates.finishChange();
   }
 
   /** Calls {@code work}, and undoes its writes and the failures that it has listed. */

@@ -21,6 +21,7 @@ import io.syncline.pages.sqlite.Statement;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.row.TableRows;
+import io.syncline.storage.schema.ApplicationStubs;
 import io.syncline.storage.schema.TableInfo;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -260,8 +261,12 @@ public final class DropArchive {
         tableName,
         names,
         target ->
-            DroppedData.copyColumns(
-                schema.getDatabase(), quoteIdentifier(tableName), archive, target, names));
+            ApplicationStubs.scanTable(
+                schema.getDatabase(),
+                tableName,
+                source ->
+                    DroppedData.copyColumns(
+                        source, quoteIdentifier(tableName), archive, target, names)));
   }
 
   /** Adds the rows of {@code source} that {@code correction} deletes, durably. */

@@ -11,12 +11,14 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.schema.ApplicationStubs;
 import io.syncline.storage.schema.SchemaObject;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -64,10 +66,7 @@ public final class LocalRemovals {
                     !target.hasLocalObject(name) && isDroppedTable(name)
                         ? "removes"
                         : "can remove data from the",
-                    schema
-                        .getDatabase()
-                        .queryLong(
-                            "SELECT count(*) FROM " + quoteIdentifier(name) + " NOT INDEXED"),
+                    queryTable(schema.getDatabase(), "count(*)", name),
                     name))
         .toList();
   }
@@ -118,10 +117,17 @@ public final class LocalRemovals {
                         shadowNames.contains(name)
                             ? name.substring(0, name.lastIndexOf('_'))
                             : name)))
-        .filter(
-            name ->
-                database.queryLong("SELECT 1 FROM " + quoteIdentifier(name) + " NOT INDEXED") != 0)
+        .filter(name -> queryTable(database, "1", name) != 0)
         .toList();
+  }
+
+  /** Returns the first value of {@code expressionSql} over the table, or 0 without one. */
+  private static long queryTable(Database database, String expressionSql, String tableName) {
+    String sql =
+        Text.format("SELECT %s FROM %s NOT INDEXED", expressionSql, quoteIdentifier(tableName));
+    AtomicLong result = new AtomicLong();
+    ApplicationStubs.scanTable(database, tableName, source -> result.set(source.queryLong(sql)));
+    return result.get();
   }
 
   /** Returns case-folded names, including each earlier name of a renamed table. */

@@ -3,6 +3,7 @@ package io.syncline.storage.salvage;
 import io.syncline.core.sql.SqlText;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
+import io.syncline.storage.schema.ApplicationStubs;
 import io.syncline.storage.schema.SchemaObject;
 import java.nio.file.Path;
 import java.util.ArrayList;

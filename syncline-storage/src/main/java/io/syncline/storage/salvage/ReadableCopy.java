@@ -11,6 +11,7 @@ import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.BodyStore;
 import io.syncline.storage.integrity.TableCheck;
+import io.syncline.storage.schema.ApplicationStubs;
 import io.syncline.storage.schema.SchemaObject;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,27 +1,31 @@
-package io.syncline.storage.salvage;
+package io.syncline.storage.schema;
 
 import io.syncline.core.sql.SqlText;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.pages.sqlite.StorageException;
-import io.syncline.storage.schema.SchemaObject;
 import java.sql.SQLException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.sqlite.Collation;
 import org.sqlite.Function;
 
-/** Creates tables whose definitions name a collation or function that only the application has. */
-final class ApplicationStubs {
+/**
+ * Creates and reads tables whose definitions name a collation or function that only the application
+ * has.
+ */
+public final class ApplicationStubs {
   private static final Pattern MISSING_NAME =
       Pattern.compile("(?:no such|unknown) (collation sequence|function): (.+?)(?:\\(\\))?\\)$");
 
   private ApplicationStubs() {}
 
   /** Stubs exist only during CREATE TABLE, so a later statement that would evaluate one fails. */
-  static void createObject(Database database, SchemaObject object) {
+  public static void createObject(Database database, SchemaObject object) {
     if (object.isTable()) {
       runWithStubs(database, () -> database.executeScript(object.sql()), Set.of());
     } else {
@@ -30,13 +34,9 @@ final class ApplicationStubs {
   }
 
   /** Lets a read-only {@code database} scan a WITHOUT ROWID table in stored order. */
-  static void registerCollations(Database database, String tableName) {
+  public static void registerCollations(Database database, String tableName) {
     try {
-      for (String name :
-          database.queryList(
-              "SELECT coll FROM pragma_index_xinfo(?) WHERE lower(coll) NOT IN ('binary', 'nocase', 'rtrim')",
-              row -> row.getString(0),
-              tableName)) {
+      for (String name : listKeyCollations(database, tableName)) {
         Collation.create(database.getConnection(), name, new CollationStub(false));
       }
     } catch (SQLException e) {
@@ -45,8 +45,31 @@ final class ApplicationStubs {
     SchemaTable.reloadSchema(database); // SQLite disables an index whose collation was missing.
   }
 
+  /**
+   * Runs {@code scan} with a connection that can scan {@code tableName}. That is a second one if
+   * the table needs stubs, with which {@code database} would write entries out of order.
+   */
+  public static void scanTable(Database database, String tableName, Consumer<Database> scan) {
+    if (listKeyCollations(database, tableName).isEmpty()) {
+      scan.accept(database);
+      return;
+    }
+    try (Database reader = Database.openReadOnly(database.getFile())) {
+      registerCollations(reader, tableName);
+      scan.accept(reader);
+    }
+  }
+
+  /** Returns the application's collations in the key of a WITHOUT ROWID table. */
+  private static List<String> listKeyCollations(Database database, String tableName) {
+    return database.queryList(
+        "SELECT coll FROM pragma_index_xinfo(?) WHERE lower(coll) NOT IN ('binary', 'nocase', 'rtrim')",
+        row -> row.getString(0),
+        tableName);
+  }
+
   /** Returns whether {@code failure} names a missing collation or function. */
-  static boolean isMissingName(StorageException failure) {
+  public static boolean isMissingName(StorageException failure) {
     return MISSING_NAME.matcher(String.valueOf(failure.getMessage())).find();
   }
 
@@ -56,7 +79,8 @@ final class ApplicationStubs {
    *
    * @param descendingCollations the case-folded names of the collations of DESC columns
    */
-  static void runWithStubs(Database database, Runnable action, Set<String> descendingCollations) {
+  public static void runWithStubs(
+      Database database, Runnable action, Set<String> descendingCollations) {
     try {
       retryWithStubs(database, action, descendingCollations, new HashSet<>());
     } catch (SQLException e) {
