@@ -419,7 +419,7 @@ class RepairInferenceTest {
     executeStatements(problem.substring(problem.indexOf("DELETE FROM")));
   }
 
-  private static void waitForNextMillisecond() {
+  static void waitForNextMillisecond() {
     long startMillis = System.currentTimeMillis();
     while (System.currentTimeMillis() == startMillis) {
       Thread.onSpinWait();

@@ -1,5 +1,6 @@
 package io.syncline.storage.drift;
 
+import io.syncline.storage.drift.ReferringRows.EndedReference;
 import io.syncline.storage.outbox.OutboxEditor.Write;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -11,8 +12,11 @@ final class CascadeCandidate {
   long lastSequence;
   long rowCount = 1;
 
-  /** The least result of {@link ReferringRows#trackWrite} for its rows. */
+  /** The least {@link EndedReference#startSequence} of its rows. */
   long minStartSequence;
+
+  /** Whether {@link EndedReference#mayHaveParent} holds for one of its rows. */
+  boolean mayHaveParent;
 
   private final List<Long> prefixSequences;
   private final IntSummaryStatistics laterPrefixSizes = new IntSummaryStatistics();
@@ -31,18 +35,20 @@ final class CascadeCandidate {
    * @param prefixSequences the sequence before each directly preceding write that a BEFORE trigger
    *     can have made
    */
-  CascadeCandidate(Write action, long startSequence, List<Long> prefixSequences) {
+  CascadeCandidate(Write action, EndedReference reference, List<Long> prefixSequences) {
     afterSequence = action.afterSequence();
     lastSequence = action.lastSequence();
     wallMillis = action.wallMillis();
-    minStartSequence = startSequence;
+    minStartSequence = reference.startSequence();
+    mayHaveParent = reference.mayHaveParent();
     this.prefixSequences = List.copyOf(prefixSequences);
   }
 
-  void addAction(Write action, long startSequence, int prefixSize) {
+  void addAction(Write action, EndedReference reference, int prefixSize) {
     lastSequence = action.lastSequence();
     rowCount++;
-    minStartSequence = Math.min(minStartSequence, startSequence);
+    minStartSequence = Math.min(minStartSequence, reference.startSequence());
+    mayHaveParent |= reference.mayHaveParent();
     laterPrefixSizes.accept(prefixSize);
   }
 

@@ -56,9 +56,15 @@ final class DropCascades {
 
     @Override
     public String toString() {
+      return describeEffect("");
+    }
+
+    /** {@code modalVerb} is empty, or ends with a space. */
+    String describeEffect(String modalVerb) {
       return Text.format(
-          "dropping table %s %s %,d rows of %s",
+          "dropping table %s %s%s %,d rows of %s",
           foreignKey.parent.getName(),
+          modalVerb,
           foreignKey.deletesRows ? "deleted" : "changed",
           rowCount,
           foreignKey.child.getName());
@@ -91,11 +97,24 @@ final class DropCascades {
     }
   }
 
+  /** Returns the statements that a repair undoes. */
   List<Cascade> findCascades() {
+    return findCascades(/* trustsStoredParents= */ true);
+  }
+
+  /** Without a reference, also returns the statements that only a reference can rule out. */
+  List<Cascade> findPossibleCascades() {
+    return findCascades(/* trustsStoredParents= */ false);
+  }
+
+  private List<Cascade> findCascades(boolean trustsStoredParents) {
     return foreignKeys.stream()
         .filter(foreignKey -> inspection.mayBeDropped(foreignKey.parent))
         .flatMap(
-            foreignKey -> database.callInSnapshot(() -> findCascadesOfKey(foreignKey)).stream())
+            foreignKey ->
+                database
+                    .callInSnapshot(() -> findCascadesOfKey(foreignKey, trustsStoredParents))
+                    .stream())
         .toList();
   }
 
@@ -156,21 +175,19 @@ final class DropCascades {
   }
 
   /**
-   * Of several statements that left no referring row, each that changed a referring row can be the
-   * cascade. If none did, it is the largest.
+   * Of several statements that left no referring row, each whose rows may have had a parent can be
+   * the cascade. If there is none, it is the largest.
    */
-  private List<Cascade> findCascadesOfKey(ForeignKey foreignKey) {
-    List<CascadeCandidate> candidates = new ArrayList<>(findCandidates(foreignKey));
+  private List<Cascade> findCascadesOfKey(ForeignKey foreignKey, boolean trustsStoredParents) {
+    List<CascadeCandidate> candidates =
+        new ArrayList<>(findCandidates(foreignKey, trustsStoredParents));
     candidates.sort(
         Comparator.comparing((CascadeCandidate candidate) -> candidate.minStartSequence < 0)
             .thenComparingLong(candidate -> candidate.rowCount)
             .reversed());
     List<CascadeCandidate> statements =
         candidates.stream()
-            .filter(
-                candidate ->
-                    candidate.equals(candidates.get(0))
-                        || candidate.minStartSequence != ParentRows.NEVER)
+            .filter(candidate -> candidate.equals(candidates.get(0)) || candidate.mayHaveParent)
             .toList();
     return statements.stream()
         .map(
@@ -185,8 +202,9 @@ final class DropCascades {
   }
 
   /** Returns the statements that left no referring row, newest first. */
-  private Deque<CascadeCandidate> findCandidates(ForeignKey foreignKey) {
-    ReferringRows rows = new ReferringRows(database, reference, foreignKey);
+  private Deque<CascadeCandidate> findCandidates(
+      ForeignKey foreignKey, boolean trustsStoredParents) {
+    ReferringRows rows = new ReferringRows(database, reference, foreignKey, trustsStoredParents);
     CascadeTriggers beforeTriggers = new CascadeTriggers(definitions, foreignKey, false);
     CascadeTriggers afterTriggers = new CascadeTriggers(definitions, foreignKey, true);
     List<Long> prefixSequences = new ArrayList<>();
@@ -197,12 +215,12 @@ final class DropCascades {
             0,
             Long.MAX_VALUE,
             write -> {
-              long startSequence = rows.trackWrite(write);
+              ReferringRows.EndedReference ended = rows.trackWrite(write);
               CascadeCandidate current =
                   !candidates.isEmpty() && candidates.element().wallMillis == write.wallMillis()
                       ? candidates.pop()
                       : null;
-              discardCandidates(candidates, startSequence);
+              discardCandidates(candidates, ended.startSequence());
               Optional.ofNullable(current).ifPresent(candidates::push);
               if (write.wallMillis() != previousMillis[0]) {
                 previousMillis[0] = write.wallMillis();
@@ -211,9 +229,9 @@ final class DropCascades {
               if (isAction(foreignKey, write)) {
                 prefixSequences.removeIf(sequence -> sequence >= write.afterSequence());
                 if (current == null) {
-                  candidates.push(new CascadeCandidate(write, startSequence, prefixSequences));
+                  candidates.push(new CascadeCandidate(write, ended, prefixSequences));
                 } else {
-                  current.addAction(write, startSequence, prefixSequences.size());
+                  current.addAction(write, ended, prefixSequences.size());
                 }
                 prefixSequences.clear();
               } else if (write.parentTableId() == 0) {

@@ -1,7 +1,9 @@
 package io.syncline.storage.drift;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.KeyVersions;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowDeriver;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -161,6 +164,65 @@ final class ExpectedRows implements AutoCloseable {
     /** Returns whether the site has no write of the row, and the reference an INSERT or DELETE. */
     boolean isReplaced() {
       return isReplaced;
+    }
+
+    /** Returns the site's writes of the row, with all their timestamps. */
+    RowState getDatedState() {
+      return datedState;
+    }
+
+    /** Returns the times of the site's writes that determine the value of {@code column}. */
+    Collection<Timestamp> listWriteTimes(Column column) {
+      return collectWrites(column, datedState).values();
+    }
+
+    /** Returns whether {@code column} had {@code value} before a migration transformed it. */
+    boolean isValueBeforeTransform(Column column, Value value) {
+      return Stream.concat(datedState.cells().stream(), referenceState.cells().stream())
+          .filter(cell -> cell.columnId() != column.id() && value.equals(cell.value()))
+          .map(cell -> table.findColumn(cell.columnId()))
+          .anyMatch(
+              source ->
+                  source != null
+                      && source.isDropped()
+                      && source.name().equals(column.name())
+                      && table.getLineage().dependsOn(column.id(), source.id()));
+    }
+
+    /**
+     * Returns whether a migration's statement or correction has last replaced or deleted the row in
+     * the reference.
+     */
+    boolean isReplacedByMigration() {
+      Timestamp time =
+          referenceState.isVisible() ? referenceState.insertTime() : referenceState.deleteTime();
+      return time != null
+          && Migration.isReservedSiteId(time.siteId())
+          && time.isAfter(datedState.insertTime())
+          && time.isAfter(datedState.deleteTime());
+    }
+
+    /**
+     * Returns whether a migration's statement or correction wrote the reference's value of {@code
+     * column}.
+     */
+    boolean isWrittenByMigration(Column column) {
+      return isReplacedByMigration()
+          || collectWrites(column, referenceState).values().stream()
+              .anyMatch(time -> Migration.isReservedSiteId(time.siteId()));
+    }
+
+    /** Returns whether the reference's row is an INSERT whose author had no row with that key. */
+    boolean isNewInReference() {
+      return referenceState.isVisible()
+          && ReplacedTime.isMissingRow(referenceState.insertReplacedTime());
+    }
+
+    boolean hasReferenceValues(List<Value> values) {
+      return IntStream.range(0, values.size())
+          .allMatch(
+              index ->
+                  values.get(index).equals(findCell(table.getCellColumns().get(index)).value()));
     }
 
     boolean isInReference() {

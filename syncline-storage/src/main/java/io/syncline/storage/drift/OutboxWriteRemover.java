@@ -46,7 +46,10 @@ final class OutboxWriteRemover {
         CREATE TEMP TABLE IF NOT EXISTS _syncline_removed(table_id INTEGER, row_key BLOB,
           column_id INTEGER, first_sequence INTEGER, last_sequence INTEGER,
           PRIMARY KEY(table_id, row_key, column_id)) WITHOUT ROWID;
-        DELETE FROM temp._syncline_removed""");
+        CREATE TEMP TABLE IF NOT EXISTS _syncline_removed_value(table_id INTEGER, row_key BLOB,
+          column_id INTEGER, value, PRIMARY KEY(table_id, row_key, column_id)) WITHOUT ROWID;
+        DELETE FROM temp._syncline_removed;
+        DELETE FROM temp._syncline_removed_value""");
   }
 
   void removeWrites(long afterSequence, long lastSequence) {
@@ -55,7 +58,9 @@ final class OutboxWriteRemover {
   }
 
   void removeCascades(List<DropCascades.Cascade> cascades) {
-    cascades.forEach(this::removeCascade);
+    cascades.stream()
+        .sorted(Comparator.comparingLong(DropCascades.Cascade::lastSequence))
+        .forEachOrdered(this::removeCascade);
     cascades.stream()
         .filter(DropCascades.Cascade::isAmbiguous)
         .map(DropCascades.Cascade::lastSequence)
@@ -158,6 +163,19 @@ final class OutboxWriteRemover {
                 key.getBytes()));
   }
 
+  /** Returns whether the last removed write of a cell has stored {@code value}. */
+  boolean isRemovedValue(Table table, RowKey key, int columnId, Value value) {
+    return database
+        .queryFirst(
+            "SELECT value FROM temp._syncline_removed_value WHERE table_id = ? AND row_key = ? AND column_id = ?",
+            row -> row.getValue(0),
+            table.getId(),
+            key.getBytes(),
+            columnId)
+        .filter(value::equals)
+        .isPresent();
+  }
+
   void forEachKey(Table table, Consumer<RowKey> consumer) {
     database.forEachRow(
         "SELECT DISTINCT row_key FROM temp._syncline_removed WHERE table_id = ?",
@@ -166,6 +184,16 @@ final class OutboxWriteRemover {
   }
 
   private void addWrite(OutboxEditor.Write write) {
+    write
+        .values()
+        .forEach(
+            (columnId, value) ->
+                database.execute(
+                    "REPLACE INTO temp._syncline_removed_value VALUES (?, ?, ?, ?)",
+                    write.table().getId(),
+                    write.key().getBytes(),
+                    columnId,
+                    value));
     boolean isUpdate = write.operation() == OutboxEditor.Operation.UPDATE;
     for (int columnId : isUpdate ? write.values().keySet() : Set.of(ALL_COLUMNS)) {
       addColumnId(write, columnId);

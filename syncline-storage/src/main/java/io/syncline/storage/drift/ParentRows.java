@@ -30,9 +30,21 @@ final class ParentRows {
   private final ReferenceReplica reference;
   private final Table table;
   private final List<Column> columns;
+  private final boolean trustsStoredRows;
 
-  /** {@code columns} are those of {@code table} that the foreign key refers to. */
-  ParentRows(Database database, ReferenceReplica reference, Table table, List<Column> columns) {
+  /**
+   * {@code columns} are those of {@code table} that the foreign key refers to.
+   *
+   * @param trustsStoredRows whether, without a reference, a stored row that has no clock counts as
+   *     adopted. It can also be an uncaptured INSERT
+   */
+  ParentRows(
+      Database database,
+      ReferenceReplica reference,
+      Table table,
+      List<Column> columns,
+      boolean trustsStoredRows) {
+    this.trustsStoredRows = trustsStoredRows;
     this.database = database;
     this.reference = reference;
     this.table = table;
@@ -72,6 +84,11 @@ final class ParentRows {
         .orElseGet(() -> wasMerged(key, values) ? -1 : NEVER);
   }
 
+  /** Returns whether the table now has a parent with {@code values}, captured or not. */
+  boolean containsStoredRow(List<Value> values) {
+    return values.size() == columns.size() && queryKey(database, table, values).isPresent();
+  }
+
   private boolean wasMerged(RowKey key, List<Value> values) {
     RowState clock = new RowClocks(database).findClock(table, key);
     if (clock != null) {
@@ -80,7 +97,7 @@ final class ParentRows {
     return reference
         .findRow(table.getId(), key)
         .map(row -> row.isVisible() && Timestamp.ZERO.equals(row.insertTime()))
-        .orElseGet(() -> queryKey(database, table, values).isPresent());
+        .orElseGet(() -> (trustsStoredRows || !reference.isEmpty()) && containsStoredRow(values));
   }
 
   private Optional<RowKey> findKey(List<Value> values) {

@@ -1,6 +1,7 @@
 package io.syncline.storage.drift;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -20,6 +21,7 @@ import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ReferenceReplica implements AutoCloseable {
   private final Database database;
   private final Catalog catalog;
+  private final List<Migration> migrations;
   private final Subscription subscription;
   private final Subscription siteSubscription;
   private final @Nullable CommonHistory history;
@@ -38,6 +41,7 @@ final class ReferenceReplica implements AutoCloseable {
   private ReferenceReplica(
       Database database,
       Catalog catalog,
+      List<Migration> migrations,
       @Nullable CommonHistory history,
       Subscription siteSubscription) {
     this.siteSubscription = siteSubscription;
@@ -46,11 +50,13 @@ final class ReferenceReplica implements AutoCloseable {
     this.history = history;
     this.database = database;
     this.catalog = catalog;
+    this.migrations = migrations;
   }
 
   /** Returns a reference without tables, against which every local row is an edit. */
   static ReferenceReplica createEmpty() {
-    return new ReferenceReplica(Database.createInMemory(), Catalog.EMPTY, null, Subscription.ALL);
+    return new ReferenceReplica(
+        Database.createInMemory(), Catalog.EMPTY, List.of(), null, Subscription.ALL);
   }
 
   /** Opens one read snapshot of {@code file}, after checking that it can serve {@code site}. */
@@ -82,6 +88,7 @@ final class ReferenceReplica implements AutoCloseable {
       return new ReferenceReplica(
           database,
           schema.getCatalog(),
+          schema.getMigrations().subList(0, schema.getVersion()),
           new CommonHistory(site.getDatabase(), database, hasOldEditsOf.test(database)),
           subscription);
     } catch (RuntimeException e) {
@@ -125,6 +132,11 @@ final class ReferenceReplica implements AutoCloseable {
 
   Delivery findDelivery(Timestamp time) {
     return history == null ? Delivery.DATED : history.findDelivery(time);
+  }
+
+  /** Returns the migrations that the reference has applied. */
+  List<Migration> getMigrations() {
+    return migrations;
   }
 
   int getSchemaVersion() {

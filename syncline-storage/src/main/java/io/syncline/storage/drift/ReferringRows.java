@@ -32,13 +32,36 @@ final class ReferringRows {
   private final boolean isSelfReference;
   private final ParentRows parents;
 
-  ReferringRows(Database database, ReferenceReplica reference, DropCascades.ForeignKey foreignKey) {
+  /**
+   * The reference that a write ends.
+   *
+   * @param startSequence since when it certainly had a parent, or {@link ParentRows#NEVER}
+   * @param mayHaveParent whether it can have had one, which an uncaptured INSERT may have made
+   */
+  record EndedReference(long startSequence, boolean mayHaveParent) {
+    static final EndedReference NONE = new EndedReference(ParentRows.NEVER, false);
+  }
+
+  private record ForeignKeyValues(List<Value> values, long lastWriteSequence) {}
+
+  /** See {@link ParentRows} for {@code trustsStoredParents}. */
+  ReferringRows(
+      Database database,
+      ReferenceReplica reference,
+      DropCascades.ForeignKey foreignKey,
+      boolean trustsStoredParents) {
     this.database = database;
     this.reference = reference;
     child = foreignKey.child();
     columns = foreignKey.columns();
     isSelfReference = child.getId() == foreignKey.parent().getId();
-    parents = new ParentRows(database, reference, foreignKey.parent(), foreignKey.parentColumns());
+    parents =
+        new ParentRows(
+            database,
+            reference,
+            foreignKey.parent(),
+            foreignKey.parentColumns(),
+            trustsStoredParents);
     database.executeScript(
         """
         CREATE TEMP TABLE IF NOT EXISTS _syncline_referring(row_key BLOB, column_id INTEGER,
@@ -46,8 +69,8 @@ final class ReferringRows {
         DELETE FROM temp._syncline_referring""");
   }
 
-  /** Returns the start of the reference that {@code write} ends, or {@link ParentRows#NEVER}. */
-  long trackWrite(OutboxEditor.Write write) {
+  /** Takes the outbox's writes in order. */
+  EndedReference trackWrite(OutboxEditor.Write write) {
     boolean isDelete = write.operation() == OutboxEditor.Operation.DELETE;
     List<Column> written =
         write.table().getId() != child.getId()
@@ -55,10 +78,10 @@ final class ReferringRows {
             : columns.stream()
                 .filter(column -> isDelete || write.values().containsKey(column.id()))
                 .toList();
-    long startSequence =
+    EndedReference endedReference =
         written.isEmpty() || write.operation() == OutboxEditor.Operation.INSERT
-            ? ParentRows.NEVER
-            : findStartSequence(write.key(), readMergedValues(write.key()));
+            ? EndedReference.NONE
+            : describeReference(write.key());
     for (Column column : written) {
       database.execute(
           "REPLACE INTO temp._syncline_referring VALUES (?, ?, ?, ?)",
@@ -68,7 +91,17 @@ final class ReferringRows {
           write.values().getOrDefault(column.id(), Value.NULL));
     }
     parents.trackWrite(write);
-    return startSequence;
+    return endedReference;
+  }
+
+  private EndedReference describeReference(RowKey key) {
+    ForeignKeyValues current = applyTrackedWrites(key, readMergedValues(key));
+    long startSequence = findStartSequence(current);
+    return new EndedReference(
+        startSequence,
+        startSequence != ParentRows.NEVER
+            || (!current.values.contains(Value.NULL)
+                && (current.lastWriteSequence >= 0 || parents.containsStoredRow(current.values))));
   }
 
   /**
@@ -77,7 +110,7 @@ final class ReferringRows {
    * @param isChildIntact whether the child table has exactly the rows that the outbox implies
    */
   long findOldestStart(boolean isChildIntact) {
-    long[] minStart = {findOldestStoredStart()};
+    long[] minStart = {findOldestStoredStart(isChildIntact)};
     Table referenceTable = reference.findTable(child.getId());
     // DROP TABLE deletes some rows of a table that refers to itself without firing its triggers.
     if (!isChildIntact
@@ -97,7 +130,11 @@ final class ReferringRows {
     return minStart[0];
   }
 
-  private long findOldestStoredStart() {
+  /**
+   * Unless {@code isChildIntact}, an uncaptured write can have made a stored row refer to its
+   * parent at any time, so only the values that the reference or the outbox has count.
+   */
+  private long findOldestStoredStart(boolean isChildIntact) {
     int keySize = child.getKeyColumns().size();
     List<Column> selected =
         Stream.concat(child.getKeyColumns().stream(), columns.stream()).toList();
@@ -123,8 +160,9 @@ final class ReferringRows {
             != 0) {
           return ParentRows.NEVER; // The table is a copy from before that write.
         } else if (minStart >= 0) {
-          minStart =
-              Math.min(minStart, findStartSequence(key, values.subList(keySize, values.size())));
+          List<Value> mergedValues =
+              isChildIntact ? values.subList(keySize, values.size()) : readMergedValues(key);
+          minStart = Math.min(minStart, findStartSequence(key, mergedValues));
         }
       }
     }
@@ -132,6 +170,14 @@ final class ReferringRows {
   }
 
   private long findStartSequence(RowKey key, List<Value> mergedValues) {
+    return findStartSequence(applyTrackedWrites(key, mergedValues));
+  }
+
+  private long findStartSequence(ForeignKeyValues current) {
+    return Math.max(current.lastWriteSequence, parents.findStartSequence(current.values));
+  }
+
+  private ForeignKeyValues applyTrackedWrites(RowKey key, List<Value> mergedValues) {
     List<Value> values = new ArrayList<>(mergedValues);
     long[] start = {-1};
     database.forEachRow(
@@ -141,7 +187,7 @@ final class ReferringRows {
           start[0] = Math.max(start[0], row.getLong(1));
         },
         key.getBytes());
-    return Math.max(start[0], parents.findStartSequence(values));
+    return new ForeignKeyValues(values, start[0]);
   }
 
   /** Returns the foreign key's values in the reference, with NULL where the site's can differ. */

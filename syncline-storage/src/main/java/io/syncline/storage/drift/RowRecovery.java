@@ -47,6 +47,11 @@ import org.jspecify.annotations.Nullable;
  * the local row.
  */
 final class RowRecovery {
+  private static final String STALE_COPY_REASON =
+      "the table can have been copied before another site's write or a migration was merged";
+  private static final String PENDING_STATEMENT_REASON =
+      "a statement of a migration has replaced their values in the reference";
+
   private final Context context;
   private final Database database;
   private final Table table;
@@ -59,6 +64,8 @@ final class RowRecovery {
   private final RowCopies unverifiedRows;
   private final Map<Integer, RowCopies> absentRowsByStatement = new TreeMap<>();
   private final Set<String> unverifiedReasons = new LinkedHashSet<>();
+  private final StaleCopyDetector staleCopyDetector;
+  private final boolean hasRowidKey;
   private SuspectedLoss suspectedLoss;
   private boolean hadCaptureGap;
   private boolean isRecreated;
@@ -69,11 +76,13 @@ final class RowRecovery {
   /** What the tables of one repair share. */
   record Context(
       Database database,
+      int siteId,
       Outbox outbox,
       UnsealedRows unsealedRows,
       OutboxWriteRemover removedWrites,
       DeferredValues deferredValues,
       ReferenceReplica reference,
+      ReferenceDivergence divergence,
       RepairReport report) {}
 
   RowRecovery(Context context, Table table, TableRestoration.Loss loss) {
@@ -84,7 +93,9 @@ final class RowRecovery {
     referenceTable = context.reference.findTable(table.getId());
     rows = new TableRows(database, table);
     expectedRows = new ExpectedRows(context, table);
-    suspectedLoss = new SuspectedLoss(table, SuspectedLoss.Cause.NONE);
+    suspectedLoss = new SuspectedLoss(table, SuspectedLoss.Cause.NONE, 0);
+    staleCopyDetector = new StaleCopyDetector(context.siteId);
+    hasRowidKey = TableInfo.readTable(database, table.getName()).hasRowidAlias();
     supersededRows = new RowCopies(database, table, "local_superseded_");
     oversizedRows = new RowCopies(database, table, "local_oversized_");
     unverifiedRows = new RowCopies(database, table, "local_unverified_");
@@ -129,7 +140,9 @@ final class RowRecovery {
 
   private void findSuspectedLoss(SuspectedLoss.Cause cause) {
     if (context.reference.isEmpty()) {
-      if (isRecreated
+      if (loss.hasConvertedKey(table)) {
+        throw new ReferenceNeededException(table.getName(), "the type of its key was changed");
+      } else if (isRecreated
           && database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.getName())) == 0) {
         expectedRows.forEachAbsentKey(
             rows,
@@ -144,10 +157,14 @@ final class RowRecovery {
     } else if (isRecreated) {
       expectedRows.forEachAbsentKey(rows, this::restoreConvertedKey);
     }
-    suspectedLoss = new SuspectedLoss(table, cause);
+    suspectedLoss =
+        new SuspectedLoss(table, cause, isRecreated && hasRowidKey ? findMaxReassignedKey() : 0);
     forEachKnownKey(
         key -> {
           ExpectedRows.Row row = expectedRows.readRow(key);
+          if (hasRowidKey && rows.containsRow(key)) {
+            staleCopyDetector.addPresentRow(row.getDatedState());
+          }
           if (row.isVisible()
               && !context.reference.lacksPartitionOf(table, key)
               && context.removedWrites.findColumnIds(table, key).isEmpty()) {
@@ -164,6 +181,11 @@ final class RowRecovery {
       unverifiedReasons.add("the schema change explains the differences too");
       needsDecision = true;
     }
+  }
+
+  /** A table that is created empty assigns the keys from 1, which leaves few gaps. */
+  private long findMaxReassignedKey() {
+    return 2 * database.queryLong("SELECT count(*) FROM " + quoteIdentifier(table.getName()));
   }
 
   private void reportOutcome() {
@@ -286,10 +308,9 @@ final class RowRecovery {
   private void recoverRow(RowKey key) {
     if (context.reference.lacksPartitionOf(table, key)) {
       if (rows.containsRow(key)) {
-        keepUnverifiedRow(
+        requireDecision(
             key,
             "headquarters has removed their partition from this site, so only a site that holds it can repeat a write");
-        needsDecision = true;
       }
       return;
     }
@@ -304,9 +325,11 @@ final class RowRecovery {
       needsDecision |= isAmbiguous;
     }
     if (values != null && revertedIds.contains(OutboxWriteRemover.DEPENDENT_MARKER)) {
-      keepUnverifiedRow(
+      requireDecision(
           key, "a later write can include the effect of a trigger that a DROP TABLE fired");
-      needsDecision = true;
+    }
+    if (values != null && hadCaptureGap && hasWriteAfterCascade(expected, values, revertedIds)) {
+      requireDecision(key, "they were written after a DROP TABLE had deleted or changed them");
     }
     if (expected.isReplaced()) {
       recoverReplacedRow(expected, values);
@@ -326,15 +349,71 @@ final class RowRecovery {
               isRowReverted
                   || revertedIds.contains(column.id())
                   || loss.columns().contains(column));
-    } else if (isRowReverted
-        || !tryRecordEdit(RowState.ofInsert(key, Timestamp.ZERO, createCells(values)))) {
+    } else if (isRowReverted || !tryRecordInsert(expected, values)) {
       rows.deleteRow(key);
     }
+  }
+
+  /** Returns whether undoing a cascade overwrites a value that neither it nor an edit wrote. */
+  private boolean hasWriteAfterCascade(
+      ExpectedRows.Row expected, List<Value> values, Set<Integer> revertedIds) {
+    for (int index = 0; index < values.size(); index++) {
+      Column column = table.getCellColumns().get(index);
+      Value value = values.get(index);
+      if ((revertedIds.contains(OutboxWriteRemover.ALL_COLUMNS)
+              || revertedIds.contains(column.id()))
+          && !loss.columns().contains(column)
+          && !(expected.isVisible() && value.equals(expected.findCell(column).value()))
+          && !context.removedWrites.isRemovedValue(table, expected.getKey(), column.id(), value)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Keeps a copy of the row instead, and returns false, unless a statement has inserted it as it
+   * is.
+   */
+  private boolean tryRecordInsert(ExpectedRows.Row expected, List<Value> values) {
+    RowKey key = expected.getKey();
+    if (mayBeStaleCopy()
+        && staleCopyDetector.mayFollowCopy(expected.getDatedState().deleteTime())) {
+      requireDecision(key, STALE_COPY_REASON);
+      return false;
+    }
+    List<String> missingNames =
+        loss.columns().stream()
+            .filter(TableRestoration::needsPlaceholder)
+            .map(Column::name)
+            .toList();
+    if (!missingNames.isEmpty()) {
+      requireDecision(
+          key, "new rows have no value of the NOT NULL column " + String.join(", ", missingNames));
+      return false;
+    }
+    return tryRecordEdit(RowState.ofInsert(key, Timestamp.ZERO, createCells(values)));
+  }
+
+  /** A repair from the local rows takes them as they are. */
+  private boolean mayBeStaleCopy() {
+    return isRecreated && !context.reference.isEmpty();
   }
 
   /** The merge replaces the whole row, unless the site has merged and collected that write. */
   private void recoverReplacedRow(ExpectedRows.Row expected, @Nullable List<Value> values) {
     Delivery delivery = expected.findRowDelivery();
+    if (values != null
+        && hadCaptureGap
+        && !(expected.isInReference() && expected.hasReferenceValues(values))) {
+      if (expected.isReplacedByMigration()) {
+        requireDecision(expected.getKey(), PENDING_STATEMENT_REASON);
+      } else if (hasRowidKey && expected.isNewInReference()) {
+        requireDecision(
+            expected.getKey(),
+            "another site has inserted a row with the same key, to which this site's references now lead");
+      }
+    }
     if (delivery == Delivery.DATED) {
       supersededRows.keepRow(expected.getKey());
     } else if (values != null && expected.isInReference()) {
@@ -414,13 +493,28 @@ final class RowRecovery {
       return CellAction.RESTORE;
     }
     return switch (cell.relation()) {
-      case SAME -> CellAction.RECORD;
+      case SAME -> {
+        if (mayBeStaleCopy()
+            && (expected.listWriteTimes(column).stream().anyMatch(staleCopyDetector::mayFollowCopy)
+                || expected.isValueBeforeTransform(column, value))) {
+          requireDecision(expected.getKey(), STALE_COPY_REASON);
+          yield CellAction.RESTORE;
+        }
+        yield CellAction.RECORD;
+      }
       case LATER -> {
+        if (hadCaptureGap && expected.isWrittenByMigration(column)) {
+          requireDecision(expected.getKey(), PENDING_STATEMENT_REASON);
+        }
         Delivery delivery = expected.findCellDelivery(column);
         keepSupersededRow(expected.getKey(), delivery);
         yield delivery == Delivery.DATED ? CellAction.NONE : CellAction.RESTORE;
       }
       case EARLIER -> {
+        if (expected.listWriteTimes(column).stream().anyMatch(context.divergence::isRevoked)) {
+          requireDecision(expected.getKey(), "only a revoked depot had their last write");
+          yield CellAction.NONE;
+        }
         unverifiedCellCount += context.reference.isEmpty() ? 0 : 1;
         yield context.reference.isEmpty() ? CellAction.RECORD : CellAction.NONE;
       }
@@ -429,6 +523,10 @@ final class RowRecovery {
         if (isMatch.isEmpty()) {
           keepUnverifiedRow(
               expected.getKey(), "a later migration drops or replaces " + column.name());
+          needsDecision |=
+              hadCaptureGap
+                  && context.divergence.isUsedByPendingStatement(
+                      Objects.requireNonNull(referenceTable), column);
         }
         yield isMatch.orElse(true) ? CellAction.NONE : CellAction.RECORD;
       }
@@ -462,7 +560,13 @@ final class RowRecovery {
     } else if (cell.relation() == ExpectedRows.Relation.EARLIER) {
       throw new SynclineException(
           Text.format(
-              "cannot restore %s.%s: the reference lacks a write that this site had; sync, then repair with a newer reference",
+              "cannot restore %s.%s: the reference lacks a write that this site had; sync, then repair with a newer reference. If only a revoked depot had that write, first run `syncline quarantine --release` at headquarters",
+              table.getName(), column.name()));
+    } else if (cell.relation() == ExpectedRows.Relation.LATER
+        && context.divergence.hasEditsAbovePin()) {
+      throw new SynclineException(
+          Text.format(
+              "cannot restore %s.%s: the reference has a later write, whose transaction this site's pin can hold back; unpin this site and repair again, or pass a site with the same pin with --reference",
               table.getName(), column.name()));
     } else if (cell.value() == null) {
       context.deferredValues.addColumns(table, List.of(column));
@@ -494,11 +598,16 @@ final class RowRecovery {
 
   private void keepSupersededRow(RowKey key, Delivery delivery) {
     if (delivery == Delivery.UNKNOWN) {
-      keepUnverifiedRow(key, "this site has collected their row clocks, and may lack late edits");
-      needsDecision = true;
+      requireDecision(key, "this site has collected their row clocks, and may lack late edits");
     } else {
       supersededRows.keepRow(key);
     }
+  }
+
+  /** Keeps a row whose evidence fits two histories, and makes the repair report a problem. */
+  private void requireDecision(RowKey key, String reason) {
+    keepUnverifiedRow(key, reason);
+    needsDecision = true;
   }
 
   private void keepUnverifiedRow(RowKey key, String reason) {

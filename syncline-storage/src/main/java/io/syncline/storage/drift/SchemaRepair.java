@@ -284,6 +284,11 @@ public final class SchemaRepair {
                             Optional.ofNullable(restorations.get(table))
                                 .map(TableRestoration::getDriftedDefaults)
                                 .orElse(Map.of()))));
+    restorations.forEach(
+        (table, restoration) ->
+            restoration
+                .findUnrecordedRows(Objects.requireNonNull(losses.get(table)))
+                .ifPresent(report.problems()::add));
     publishedObjects.stream()
         .filter(object -> !object.isTrigger())
         .forEach(object -> restoreObject(object, inspection));
@@ -335,7 +340,15 @@ public final class SchemaRepair {
     UnsealedRows unsealedRows = new UnsealedRows(database, outbox);
     unsealedRows.updateIndex(schema.getCatalog());
     return new RowRecovery.Context(
-        database, outbox, unsealedRows, removedWrites, deferredValues, reference, report);
+        database,
+        schema.getSiteId(),
+        outbox,
+        unsealedRows,
+        removedWrites,
+        deferredValues,
+        reference,
+        new ReferenceDivergence(schema, reference),
+        report);
   }
 
   private void dropBrokenIndexes() {

@@ -59,7 +59,9 @@ public final class SealBlockerDetector {
   private Optional<String> findCascade() {
     try (ReferenceReplica reference = ReferenceReplica.createEmpty()) {
       return new DropCascades(schema, reference)
-          .findCascades().stream().map(Object::toString).findFirst();
+          .findPossibleCascades().stream()
+              .map(cascade -> cascade.describeEffect("may have "))
+              .findFirst();
     }
   }
 }

@@ -26,6 +26,11 @@ final class SuspectedLoss {
   private long presentRowCount;
   private long unchangedRowCount;
 
+  /** The greatest rowid that the table can have assigned since it was recreated empty, or 0. */
+  private final long maxReassignedKey;
+
+  private long reassignedKeyCount;
+
   /**
    * The DDL that a table underwent.
    *
@@ -43,7 +48,8 @@ final class SuspectedLoss {
     static final Cause NONE = new Cause(false, false, false, List.of(), Map.of());
   }
 
-  SuspectedLoss(Table table, Cause cause) {
+  SuspectedLoss(Table table, Cause cause, long maxReassignedKey) {
+    this.maxReassignedKey = maxReassignedKey;
     this.table = table;
     this.cause = cause;
   }
@@ -82,6 +88,13 @@ final class SuspectedLoss {
     }
     presentRowCount += isExposed ? 1 : 0;
     unchangedRowCount += isExposed && isUnchanged ? 1 : 0;
+    long rowid = StaleCopyDetector.toRowid(row.getKey());
+    reassignedKeyCount += !isUnchanged && rowid >= 1 && rowid <= maxReassignedKey ? 1 : 0;
+  }
+
+  /** Returns whether most rows can be new ones that got the keys of the dropped table's rows. */
+  private boolean hasReassignedKeys() {
+    return reassignedKeyCount > presentRowCount - reassignedKeyCount;
   }
 
   boolean hasLostRows() {
@@ -92,12 +105,14 @@ final class SuspectedLoss {
   boolean isLostValue(Column column, Value value) {
     return (cause.isRecreated
             && absentRowCount > (cause.hasRenamedOriginal ? 0 : unchangedRowCount))
+        || hasReassignedKeys()
         || (isCleared(column) && isInitialValue(column, value));
   }
 
   /** Returns whether anything suggests that the differences are writes after all. */
   boolean isAmbiguous() {
     return (hasLostRows() && presentRowCount > 0)
+        || hasReassignedKeys()
         || table.getCellColumns().stream().anyMatch(this::isCleared);
   }
 

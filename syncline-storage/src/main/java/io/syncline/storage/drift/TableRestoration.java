@@ -6,6 +6,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Affinity;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
@@ -36,6 +37,13 @@ final class TableRestoration {
   private final TableInfo expected;
   private final List<String> report;
   private final Map<Column, Value> driftedDefaults = new HashMap<>();
+  private final String copyName;
+
+  /**
+   * The quoted names of the changed definition's stored columns, by whether the published one has
+   * them.
+   */
+  private Map<Boolean, List<String>> namesByIsPublished = Map.of();
 
   /**
    * Replicated data that DDL removed and that only a reference can supply.
@@ -46,12 +54,17 @@ final class TableRestoration {
       boolean isWholeTable, List<Column> columns, Map<Column, Affinity> affinitiesByColumn) {
     static final Loss NONE = new Loss(false, List.of(), Map.of());
     static final Loss WHOLE_TABLE = new Loss(true, List.of(), Map.of());
+
+    boolean hasConvertedKey(Table table) {
+      return table.getKeyColumns().stream().anyMatch(affinitiesByColumn::containsKey);
+    }
   }
 
   TableRestoration(Database database, Database emptyCopy, Table table, List<String> report) {
     this.database = database;
     this.table = table;
     this.report = report;
+    copyName = SchemaObject.findUnusedName(database, "local_recovered_" + table.getName());
     definition = SchemaObject.find(emptyCopy, "table", table.getName()).orElseThrow();
     expected = TableInfo.readTable(emptyCopy, table.getName());
   }
@@ -118,7 +131,6 @@ final class TableRestoration {
       return Loss.WHOLE_TABLE;
     }
     table.getCellColumns().forEach(this::readDriftedDefault);
-    String copyName = SchemaObject.findUnusedName(database, "local_recovered_" + table.getName());
     // The legacy rename leaves other tables' foreign keys pointing at the original name.
     database.executeScript(
         Text.format(
@@ -126,11 +138,16 @@ final class TableRestoration {
             quoteIdentifier(table.getName()), CHANGED_TABLE));
     database.executeScript(definition.sql());
     Loss loss = findLoss(present);
-    boolean hasExtraColumns =
+    namesByIsPublished =
         present.getStoredColumns().stream()
-            .anyMatch(column -> expected.findColumn(column.name()).isEmpty());
-    if (!loss.isWholeTable()) {
-      copyRows(CHANGED_TABLE, loss.columns(), findRowidName(CHANGED_TABLE, present));
+            .map(ColumnInfo::name)
+            .collect(
+                Collectors.partitioningBy(
+                    name -> expected.findColumn(name).isPresent(),
+                    Collectors.mapping(SqlText::quoteIdentifier, Collectors.toList())));
+    boolean hasExtraColumns = !listColumnNames(false).isEmpty();
+    if (!loss.isWholeTable() && !tryCopyRows(loss, findRowidName(present))) {
+      loss = Loss.WHOLE_TABLE;
     }
     if (loss.isWholeTable() || hasExtraColumns) {
       // The copy has no constraints: a foreign key would restrict the deletes of its parent.
@@ -156,6 +173,64 @@ final class TableRestoration {
             + table.getName()
             + (hasExtraColumns ? "; " + copyName + " keeps its added columns" : ""));
     return loss;
+  }
+
+  private List<String> listColumnNames(boolean isPublished) {
+    return namesByIsPublished.getOrDefault(isPublished, List.of());
+  }
+
+  /**
+   * Describes the rows of the local_recovered_* copy that can have a write which is in no edit,
+   * because its key or column has no published counterpart. Call it once the rows are recovered.
+   */
+  Optional<String> findUnrecordedRows(Loss loss) {
+    List<String> addedNames = listColumnNames(false);
+    List<String> publishedNames = listColumnNames(true);
+    if ((addedNames.isEmpty() && publishedNames.isEmpty())
+        || (!loss.isWholeTable() && (addedNames.isEmpty() || loss.columns().isEmpty()))) {
+      return Optional.empty();
+    }
+    String keyCondition =
+        table.getKeyColumns().stream()
+            .map(column -> quoteIdentifier(column.name()))
+            .map(name -> Text.format("restored.%1$s = copied.%1$s", name))
+            .collect(Collectors.joining(" AND "));
+    // An added column can be a lost one under another name.
+    String renamedCondition =
+        loss.columns().stream()
+            .map(
+                column ->
+                    "("
+                        + formatAnyEquals(addedNames, "restored." + quoteIdentifier(column.name()))
+                        + ")")
+            .collect(Collectors.joining(" AND "));
+    long rowCount =
+        loss.isWholeTable()
+            ? database.queryLong("SELECT count(*) FROM " + quoteIdentifier(copyName))
+            : database.queryLong(
+                Text.format(
+                    "SELECT count(*) FROM %s AS copied JOIN %s AS restored ON %s WHERE NOT (%s)",
+                    quoteIdentifier(copyName),
+                    quoteIdentifier(table.getName()),
+                    keyCondition,
+                    renamedCondition));
+    return rowCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            Text.format(
+                "cannot tell whether %,d rows of %s have missed writes: %s. %s keeps them as they were; sync, then repeat any intended write with `syncline sql`",
+                rowCount,
+                table.getName(),
+                loss.isWholeTable()
+                    ? "their key had changed"
+                    : "an added column can be a renamed one, and has other values",
+                copyName));
+  }
+
+  private static String formatAnyEquals(List<String> copiedNames, String valueSql) {
+    return copiedNames.stream()
+        .map(name -> "copied." + name + " IS " + valueSql)
+        .collect(Collectors.joining(" OR "));
   }
 
   /** Returns the defaults that the columns had before {@link #rebuildTable}. */
@@ -196,7 +271,7 @@ final class TableRestoration {
       if (column.isDropped() || (found != null && found.getAffinity() == column.affinity())) {
         continue;
       }
-      if (table.getKeyColumns().contains(column)) {
+      if (found == null && table.getKeyColumns().contains(column)) {
         return Loss.WHOLE_TABLE;
       } else if (found == null) {
         lostColumns.add(column);
@@ -210,12 +285,12 @@ final class TableRestoration {
   /**
    * Returns a name of the hidden rowid, to which local tables can refer, if both tables have one.
    */
-  private Optional<String> findRowidName(String copyName, TableInfo present) {
+  private Optional<String> findRowidName(TableInfo present) {
     boolean hasHiddenRowid =
         !expected.hasRowidAlias()
             && database.queryLong(
                     "SELECT max(wr) FROM pragma_table_list WHERE name IN (?, ?)",
-                    copyName,
+                    CHANGED_TABLE,
                     table.getName())
                 == 0;
     return Stream.of("rowid", "_rowid_", "oid")
@@ -227,13 +302,13 @@ final class TableRestoration {
         .findFirst();
   }
 
-  private void copyRows(String copyName, List<Column> lostColumns, Optional<String> rowidName) {
+  /** Returns false, and copies nothing, if keys of another type do not fit the published table. */
+  private boolean tryCopyRows(Loss loss, Optional<String> rowidName) {
     List<String> names = new ArrayList<>(rowidName.stream().toList());
     List<String> sources = new ArrayList<>(names);
     for (Column column : table.getColumns()) {
-      boolean isLost = lostColumns.contains(column);
-      if (!column.isDropped()
-          && (!isLost || (column.isNotNull() && column.defaultValue().equals(Value.NULL)))) {
+      boolean isLost = loss.columns().contains(column);
+      if (!column.isDropped() && (!isLost || needsPlaceholder(column))) {
         names.add(quoteIdentifier(column.name()));
         sources.add(isLost ? createPlaceholder(column).toString() : quoteIdentifier(column.name()));
       }
@@ -245,10 +320,13 @@ final class TableRestoration {
               quoteIdentifier(table.getName()),
               String.join(", ", names),
               String.join(", ", sources),
-              quoteIdentifier(copyName)));
+              CHANGED_TABLE));
+      return true;
     } catch (StorageException e) {
       if (!e.isStatementError()) {
         throw e;
+      } else if (loss.hasConvertedKey(table)) {
+        return false;
       }
       throw new SynclineException(
           Text.format(
@@ -256,6 +334,11 @@ final class TableRestoration {
               table.getName(), Diagnostics.describeError(e)),
           e);
     }
+  }
+
+  /** Returns whether a row that lacks a value of {@code column} gets {@link #createPlaceholder}. */
+  static boolean needsPlaceholder(Column column) {
+    return column.isNotNull() && column.defaultValue().equals(Value.NULL);
   }
 
   /** Returns a value for a NOT NULL column until the reference or a merge supplies the real one. */

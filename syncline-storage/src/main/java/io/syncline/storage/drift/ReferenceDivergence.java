@@ -1,0 +1,66 @@
+package io.syncline.storage.drift;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.migration.ResidualEffects.TableUse;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.UnverifiedBatches;
+import io.syncline.storage.migration.ReplicaSchema;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The differences between a site and its reference that no sync will remove. */
+final class ReferenceDivergence {
+  private final List<TableUse> pendingTableUses;
+  private final List<BatchHeader> revokedHeaders;
+  private final boolean hasEditsAbovePin;
+
+  ReferenceDivergence(ReplicaSchema site, ReferenceReplica reference) {
+    pendingTableUses =
+        reference.getMigrations().stream()
+            .filter(migration -> migration.getVersion() > site.getVersion())
+            .flatMap(migration -> migration.getResidualEffects().tables().stream())
+            .toList();
+    revokedHeaders =
+        reference.isEmpty()
+            ? List.of()
+            : Stream.of(site.getDatabase(), reference.getDatabase())
+                .flatMap(database -> new UnverifiedBatches(database).listBatches().stream())
+                .map(Batch::header)
+                .toList();
+    hasEditsAbovePin =
+        !reference.isEmpty()
+            && site.getPin().isPresent()
+            && new AppliedBatches(reference.getDatabase())
+                .hasBatchOfVersion(site.getPin().orElseThrow() + 1);
+  }
+
+  /**
+   * Returns whether a pending migration has a statement on {@code column} that only headquarters
+   * ran.
+   */
+  boolean isUsedByPendingStatement(Table table, Column column) {
+    return pendingTableUses.stream()
+        .filter(use -> use.tableId() == table.getId())
+        .flatMap(use -> use.columnIds().stream())
+        .anyMatch(id -> id == column.id() || table.getLineage().dependsOn(id, column.id()));
+  }
+
+  /** Returns whether only a revoked depot vouches for the write at {@code time}. */
+  boolean isRevoked(Timestamp time) {
+    return revokedHeaders.stream()
+        .anyMatch(
+            header ->
+                header.siteId() == time.siteId()
+                    && header.minClock() <= time.clock()
+                    && time.clock() <= header.maxClock());
+  }
+
+  /** Returns whether the reference can show a transaction that the site's pin holds back. */
+  boolean hasEditsAbovePin() {
+    return hasEditsAbovePin;
+  }
+}
