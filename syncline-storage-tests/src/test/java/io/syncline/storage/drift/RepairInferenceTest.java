@@ -73,6 +73,8 @@ class RepairInferenceTest {
           $REBUILD; DELETE FROM job WHERE id = 1; UPDATE job SET price = 21 WHERE id = 2 => 1,'01',10 2,'02',21 3,'x',30 => 1
           $REBUILD; UPDATE job SET price = NULL WHERE id = 2 => $ORIGINAL => 1
           CREATE TABLE j$COLUMNS; INSERT INTO j SELECT * FROM job WHERE id > 1; $REPLACE => $ORIGINAL => 1
+          DROP TABLE job; CREATE TABLE job$COLUMNS; INSERT INTO job(zip, price) VALUES ('01', 10), ('n', 4), ('m', 5) => $ORIGINAL => 1
+          CREATE TABLE j(id TEXT PRIMARY KEY, zip TEXT, price INTEGER); INSERT INTO j SELECT * FROM job; $REPLACE; UPDATE job SET price = 3 WHERE id = 3; INSERT INTO job VALUES (4, 'n', 4) => 1,'01',10 2,'02',20 3,'x',3 4,'n',4 => 0
           """)
   void replicatesOnlyWhatDdlDoesNotExplain(String sql, String expectedJobs, int problemCount) {
     executeStatements(sql);
@@ -412,6 +414,56 @@ class RepairInferenceTest {
     assertThat(new ReplicaRepair(fleet.device).repairReplica(null).problems()).isEmpty();
 
     assertThat(queryConverged("SELECT price FROM job ORDER BY id")).isEqualTo("11 20 30");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id INTEGER PRIMARY KEY, zip TEXT, amount INTEGER => UPDATE job SET zip = zip => 0
+          id INTEGER PRIMARY KEY, zip TEXT, amount INTEGER => UPDATE job SET amount = 11 WHERE id = 1 => 1
+          id INTEGER PRIMARY KEY, zip TEXT, amount INTEGER => INSERT INTO job VALUES (4, 'n', 4) => 1
+          number INTEGER PRIMARY KEY, zip TEXT, price INTEGER => UPDATE job SET price = 11 => 1
+          id TEXT PRIMARY KEY, zip TEXT, price INTEGER => INSERT INTO job VALUES ('text', 'n', 4) => 1
+          """)
+  void reportsWriteThatOnlyRecoveredCopyHas(String columns, String writeSql, int problemCount) {
+    executeStatements(
+        "CREATE TABLE j(" + columns + "); INSERT INTO j SELECT * FROM job; $REPLACE; " + writeSql);
+
+    assertThat(fleet.repairDevice(fleet.writeReference()).problems())
+        .hasSize(problemCount)
+        .allMatch(problem -> problem.contains("local_recovered_job"));
+
+    assertThat(queryConverged("SELECT * FROM job WHERE id < 4")).isEqualTo(ORIGINAL_JOBS);
+  }
+
+  @Test
+  void keepsTransformThatWasAppliedAfterCopy() {
+    executeStatements("CREATE TABLE j$COLUMNS; INSERT INTO j SELECT * FROM job WHERE id = 1");
+    fleet.publishMigration(TRANSFORM);
+    fleet.device.applyPendingMigrations();
+    executeStatements("INSERT INTO j SELECT * FROM job WHERE id > 1; $REPLACE");
+
+    assertThat(fleet.repairDevice(fleet.writeReference()).problems()).hasSize(1);
+
+    assertThat(queryConverged("SELECT price FROM job ORDER BY id")).isEqualTo("1000 2000 3000");
+  }
+
+  @Test
+  void recordsUpdateOfMergedValueIfAssignedKeyDatesCopy() {
+    fleet
+        .depot
+        .getDatabase()
+        .executeScript(
+            "UPDATE job SET price = 11 WHERE id = 1; INSERT INTO job(price) VALUES (40)");
+    queryConverged(JOBS);
+    executeStatements("$REBUILD; UPDATE job SET price = price + 1 WHERE id NOT IN (2, 3)");
+
+    assertThat(fleet.repairDevice(fleet.writeReference()).problems()).isEmpty();
+
+    assertThat(queryConverged("SELECT price FROM job ORDER BY id")).isEqualTo("12 20 30 41");
   }
 
   private void executeSuggestedDelete(String problem) {

@@ -2,6 +2,7 @@ package io.syncline.storage.drift;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
@@ -13,10 +14,12 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.schema.TableInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a child row certainly had a parent. Only such a row cannot outlast the cascade of
@@ -31,6 +34,7 @@ final class ParentRows {
   private final Table table;
   private final List<Column> columns;
   private final boolean trustsStoredRows;
+  private @Nullable Boolean hasLostRows;
 
   /**
    * {@code columns} are those of {@code table} that the foreign key refers to.
@@ -84,8 +88,39 @@ final class ParentRows {
         .orElseGet(() -> wasMerged(key, values) ? -1 : NEVER);
   }
 
-  /** Returns whether the table now has a parent with {@code values}, captured or not. */
-  boolean containsStoredRow(List<Value> values) {
+  /**
+   * Returns whether an uncaptured INSERT can have made a parent with {@code values}. A table that
+   * has lost replicated rows can have lost that one too.
+   */
+  boolean mayHaveHadRow(List<Value> values) {
+    if (hasLostRows == null) {
+      hasLostRows = findLostRows();
+    }
+    return hasLostRows || containsStoredRow(values);
+  }
+
+  private boolean findLostRows() {
+    TableInfo present = TableInfo.readTable(database, table.getName());
+    if (table.getKeyColumns().stream().anyMatch(key -> present.findColumn(key.name()).isEmpty())
+        || database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.getName())) == 0) {
+      return true;
+    }
+    boolean[] isRowLost = {false};
+    reference.forEachKey(
+        table,
+        key ->
+            isRowLost[0] =
+                isRowLost[0]
+                    || queryKey(
+                            database,
+                            table,
+                            table.getKeyColumns(),
+                            KeyVersions.toStoredValues(table, key))
+                        .isEmpty());
+    return isRowLost[0];
+  }
+
+  private boolean containsStoredRow(List<Value> values) {
     return values.size() == columns.size() && queryKey(database, table, values).isPresent();
   }
 
@@ -108,6 +143,11 @@ final class ParentRows {
   }
 
   private Optional<RowKey> queryKey(Database source, Table sourceTable, List<Value> values) {
+    return queryKey(source, sourceTable, columns, values);
+  }
+
+  private static Optional<RowKey> queryKey(
+      Database source, Table sourceTable, List<Column> columns, List<Value> values) {
     List<Column> keyColumns = sourceTable.getKeyColumns();
     try {
       return source.queryFirst(

@@ -101,7 +101,7 @@ final class ReferringRows {
         startSequence,
         startSequence != ParentRows.NEVER
             || (!current.values.contains(Value.NULL)
-                && (current.lastWriteSequence >= 0 || parents.containsStoredRow(current.values))));
+                && (current.lastWriteSequence >= 0 || parents.mayHaveHadRow(current.values))));
   }
 
   /**
