@@ -176,17 +176,31 @@ final class ExpectedRows implements AutoCloseable {
       return collectWrites(column, datedState).values();
     }
 
-    /** Returns whether {@code column} had {@code value} before a migration transformed it. */
-    boolean isValueBeforeTransform(Column column, Value value) {
-      return Stream.concat(datedState.cells().stream(), referenceState.cells().stream())
-          .filter(cell -> cell.columnId() != column.id() && value.equals(cell.value()))
-          .map(cell -> table.findColumn(cell.columnId()))
-          .anyMatch(
+    /**
+     * Returns whether the applied migrations turn the local {@code values}, taken as those of an
+     * earlier schema version, into the expected value of {@code column}.
+     */
+    boolean precedesTransform(Column column, List<Value> values) {
+      return table.getColumns().stream()
+          .filter(
               source ->
-                  source != null
-                      && source.isDropped()
-                      && source.name().equals(column.name())
-                      && table.getLineage().dependsOn(column.id(), source.id()));
+                  source.isDropped() && table.getLineage().dependsOn(column.id(), source.id()))
+          .map(source -> source.droppedVersion() - 1)
+          .distinct()
+          .map(version -> state.withCells(createCellsAt(version, values)))
+          .anyMatch(
+              row -> deriveValue(table, evaluator, column, row).equals(findCell(column).value()));
+    }
+
+    /** Assigns {@code values} to the columns that had the same names at {@code schemaVersion}. */
+    private List<Cell> createCellsAt(int schemaVersion, List<Value> values) {
+      List<String> names = table.getCellColumns().stream().map(Column::name).toList();
+      return table.getCellColumnsAt(schemaVersion).stream()
+          .filter(source -> names.contains(source.name()))
+          .map(
+              source ->
+                  new Cell(source.id(), Timestamp.ZERO, values.get(names.indexOf(source.name()))))
+          .toList();
     }
 
     /**
@@ -214,8 +228,12 @@ final class ExpectedRows implements AutoCloseable {
 
     /** Returns whether the reference's row is an INSERT whose author had no row with that key. */
     boolean isNewInReference() {
-      return referenceState.isVisible()
-          && ReplacedTime.isMissingRow(referenceState.insertReplacedTime());
+      RowState clock =
+          isInReference()
+              ? new RowClocks(reference.getDatabase())
+                  .findClock(Objects.requireNonNull(referenceTable), getKey())
+              : null;
+      return clock != null && ReplacedTime.isMissingRow(clock.insertReplacedTime());
     }
 
     boolean hasReferenceValues(List<Value> values) {

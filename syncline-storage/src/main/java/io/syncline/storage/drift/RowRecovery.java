@@ -496,7 +496,7 @@ final class RowRecovery {
       case SAME -> {
         if (mayBeStaleCopy()
             && (expected.listWriteTimes(column).stream().anyMatch(staleCopyDetector::mayFollowCopy)
-                || expected.isValueBeforeTransform(column, value))) {
+                || expected.precedesTransform(column, values))) {
           requireDecision(expected.getKey(), STALE_COPY_REASON);
           yield CellAction.RESTORE;
         }
