@@ -6,17 +6,21 @@ import io.syncline.core.migration.ResidualEffects.TableUse;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.migration.ReplicaSchema;
 import java.util.List;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The differences between a site and its reference that no sync will remove. */
 final class ReferenceDivergence {
   private final List<TableUse> pendingTableUses;
-  private final List<BatchHeader> revokedHeaders;
+  private final List<Database> databases;
   private final boolean hasEditsAbovePin;
+
+  /** Read on demand, because a salvage repairs files in which that list can be damaged. */
+  private @Nullable List<BatchHeader> revokedHeaders;
 
   ReferenceDivergence(ReplicaSchema site, ReferenceReplica reference) {
     pendingTableUses =
@@ -24,13 +28,8 @@ final class ReferenceDivergence {
             .filter(migration -> migration.getVersion() > site.getVersion())
             .flatMap(migration -> migration.getResidualEffects().tables().stream())
             .toList();
-    revokedHeaders =
-        reference.isEmpty()
-            ? List.of()
-            : Stream.of(site.getDatabase(), reference.getDatabase())
-                .flatMap(database -> new UnverifiedBatches(database).listBatches().stream())
-                .map(Batch::header)
-                .toList();
+    databases =
+        reference.isEmpty() ? List.of() : List.of(site.getDatabase(), reference.getDatabase());
     hasEditsAbovePin =
         !reference.isEmpty()
             && site.getPin().isPresent()
@@ -51,6 +50,13 @@ final class ReferenceDivergence {
 
   /** Returns whether only a revoked depot vouches for the write at {@code time}. */
   boolean isRevoked(Timestamp time) {
+    if (revokedHeaders == null) {
+      revokedHeaders =
+          databases.stream()
+              .flatMap(database -> new UnverifiedBatches(database).listBatches().stream())
+              .map(Batch::header)
+              .toList();
+    }
     return revokedHeaders.stream()
         .anyMatch(
             header ->
