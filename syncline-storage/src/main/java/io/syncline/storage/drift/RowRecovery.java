@@ -94,7 +94,8 @@ final class RowRecovery {
     rows = new TableRows(database, table);
     expectedRows = new ExpectedRows(context, table);
     suspectedLoss = new SuspectedLoss(table, SuspectedLoss.Cause.NONE, 0);
-    staleCopyDetector = new StaleCopyDetector(context.siteId);
+    staleCopyDetector =
+        new StaleCopyDetector(context.siteId, table, context.reference.getMigrations());
     hasRowidKey = TableInfo.readTable(database, table.getName()).hasRowidAlias();
     supersededRows = new RowCopies(database, table, "local_superseded_");
     oversizedRows = new RowCopies(database, table, "local_oversized_");

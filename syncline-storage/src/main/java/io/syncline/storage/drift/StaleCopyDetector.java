@@ -1,12 +1,15 @@
 package io.syncline.storage.drift;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.storage.capture.KeyLayout;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +25,15 @@ final class StaleCopyDetector {
   private final int ownSiteId;
   private final Map<Integer, Long> copiedClocksBySiteId = new HashMap<>();
 
-  StaleCopyDetector(int ownSiteId) {
+  /** The rows of the migration that created {@code table} precede every copy of it. */
+  StaleCopyDetector(int ownSiteId, Table table, List<Migration> migrations) {
     this.ownSiteId = ownSiteId;
+    migrations.stream()
+        .filter(migration -> migration.getVersion() == table.getCreatedVersion())
+        .forEach(
+            migration ->
+                copiedClocksBySiteId.put(
+                    Migration.RESIDUAL_SITE_ID, migration.getResidualEffects().clock()));
   }
 
   /** Takes the clock of a row that the recreated table has, and whose key is a rowid. */
