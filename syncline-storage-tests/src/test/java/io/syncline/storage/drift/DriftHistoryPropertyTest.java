@@ -3,6 +3,7 @@ package io.syncline.storage.drift;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.migration.RepairReport;
 import java.nio.file.Path;
@@ -84,8 +85,9 @@ class DriftHistoryPropertyTest {
         // The last job is an orphan, until a new customer gets its key.
         int customerId = id == INITIAL_ROW_COUNT ? id + 1 : 1;
         script.add(
-            "INSERT INTO %s VALUES (%d, 'initial'%s)"
-                .formatted(table, id, table.equals("job") ? ", " + customerId : ""));
+            Text.format(
+                "INSERT INTO %s VALUES (%d, 'initial'%s)",
+                table, id, table.equals("job") ? ", " + customerId : ""));
         allowedNamesByRow.put(table + id, new HashSet<>(Set.of("initial")));
       }
     }
@@ -100,7 +102,7 @@ class DriftHistoryPropertyTest {
       case 4, 5, 6 -> insertRow(table, name);
       case 7 -> {
         int id = random.nextInt(1, INITIAL_ROW_COUNT + 1);
-        executeSql("UPDATE %s SET name = '%s' WHERE id = %d".formatted(table, name, id));
+        executeSql(Text.format("UPDATE %s SET name = '%s' WHERE id = %d", table, name, id));
         allowedNamesByRow.computeIfPresent(table + id, (row, names) -> addName(names, name));
       }
       default -> {
@@ -118,9 +120,10 @@ class DriftHistoryPropertyTest {
   private void insertRow(String table, String name) {
     executeSql(
         table.equals("job")
-            ? "INSERT INTO job(name, customer) SELECT '%s', id FROM customer ORDER BY id DESC LIMIT 1"
-                .formatted(name)
-            : "INSERT INTO customer(name) VALUES ('%s')".formatted(name));
+            ? Text.format(
+                "INSERT INTO job(name, customer) SELECT '%s', id FROM customer ORDER BY id DESC LIMIT 1",
+                name)
+            : Text.format("INSERT INTO customer(name) VALUES ('%s')", name));
     // A later DROP TABLE leaves no trace of an uncaptured row.
     if (!droppedTables.contains(table) && queryNewNames(table).contains(name)) {
       committedNames.add(name);
@@ -157,8 +160,8 @@ class DriftHistoryPropertyTest {
     if (random.nextBoolean()) {
       sql += "; REPLACE INTO %1$s SELECT * FROM %1$s WHERE id = 3";
     }
-    script.add("-- merged: " + sql.formatted(table, otherColumns));
-    fleet.depot.getDatabase().executeScript(sql.formatted(table, otherColumns));
+    script.add("-- merged: " + Text.format(sql, table, otherColumns));
+    fleet.depot.getDatabase().executeScript(Text.format(sql, table, otherColumns));
     SchemaRepairTest.sendEdits(fleet.depot, fleet.device);
   }
 
