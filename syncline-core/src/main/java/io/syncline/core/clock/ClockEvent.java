@@ -55,6 +55,26 @@ public record ClockEvent(
   }
 
   /**
+   * Returns whether a sleep until {@code later} was measured. A system that cannot measure one
+   * reports its whole uptime.
+   */
+  public boolean hasSleptUntil(ClockEvent later) {
+    return measureSleep(later) >= ClockSample.ANCHOR_INTERVAL_MILLIS
+        && later.sample.uptime().millis() - later.machine.sleepMillis()
+            >= ClockSample.MIN_STEP_MILLIS;
+  }
+
+  /** Returns whether a sleep, and certainly no slewing, can have ended this refusal's error. */
+  boolean canSleepEndError(ClockEvent later) {
+    return isRefusal()
+        && sample.uptime().originId() == later.sample.uptime().originId()
+        && hasSleptUntil(later)
+        && machine.slewMillis().isPresent()
+        && later.machine.slewMillis().isPresent()
+        && measureSlew(later) == 0;
+  }
+
+  /**
    * Returns how far slewing has moved the clock until {@code later}, or 0 if that is unknown or
    * only compensates drift. A passed check without a measurement counts from the boot.
    */

@@ -40,9 +40,6 @@ public final class ClockHistory {
             ? OptionalLong.empty()
             : spans.get(spans.size() - 1).end.sample().measureStep(event.sample());
     spans.add(new Span(gaps, confirmByUptime(event), stepMillis));
-    if (spans.get(spans.size() - 1).end.isRefusal() && canHaveResumedFast(event)) {
-      markFirstSleep(event.offsetMillis());
-    }
     lastAcceptance = event.kind() == Kind.ACCEPTANCE ? event : lastAcceptance;
     gaps = new ArrayList<>();
     previousWallMillis = event.sample().wallMillis();
@@ -55,18 +52,6 @@ public final class ClockHistory {
         && lastAcceptance.predictsNoError(refusal.sample())
         && MachineState.canGainInSleep(
             refusal.offsetMillis(), lastAcceptance.measureSleep(refusal));
-  }
-
-  /** Marks the first sleep since the passed check that can contain {@code errorMillis}. */
-  private void markFirstSleep(long errorMillis) {
-    int firstIndex = -1;
-    for (int index = spans.size() - 1; spans.get(index).end.kind() != Kind.ACCEPTANCE; index--) {
-      long sleepMillis = spans.get(index - 1).end.measureSleep(spans.get(index).end);
-      firstIndex = MachineState.canGainInSleep(errorMillis, sleepMillis) ? index : firstIndex;
-    }
-    if (firstIndex >= 0 && spans.get(firstIndex).hasAgreeingAnchors()) {
-      spans.get(firstIndex).canHaveResumedFast = true;
-    }
   }
 
   /**
@@ -87,11 +72,8 @@ public final class ClockHistory {
             .anyMatch(
                 millis ->
                     Math.abs(millis - event.offsetMillis()) <= StepSolver.MATCH_TOLERANCE_MILLIS);
-    return new ClockEvent(
-        event.sequence(),
-        isConfirmed ? Kind.CONFIRMED_REFUSAL : Kind.UNCONFIRMED_REFUSAL,
-        event.sample(),
-        event.offsetMillis());
+    return event.withResult(
+        isConfirmed ? Kind.CONFIRMED_REFUSAL : Kind.UNCONFIRMED_REFUSAL, event.offsetMillis());
   }
 
   /**
@@ -105,22 +87,35 @@ public final class ClockHistory {
     for (int index = 0; index < spans.size(); index++) {
       if (index == spans.size() - 1 || isValidCheck(index, previousCheck)) {
         List<Span> checked = spans.subList(startIndex, index + 1);
-        if (spans.get(index).end.isRefusal()) {
-          checked = checked.stream().map(Span::ignoreWrongUptime).toList();
-        }
-        for (List<Span> interval :
-            previousCheck == null
-                ? List.of(checked)
-                : DerivedChecks.splitInterval(previousCheck, checked)) {
-          corrections.addRanges(
-              new AnchorSolver(interval, previousCheck).computeCorrections(), Long.MAX_VALUE);
-          previousCheck = interval.get(interval.size() - 1).end;
-        }
+        corrections.addRanges(solveInterval(previousCheck, checked), Long.MAX_VALUE);
+        previousCheck = spans.get(index).end;
         startIndex = index + 1;
       }
     }
     corrections.addRange(Long.MAX_VALUE, 0);
     return corrections.toList();
+  }
+
+  /** Dates the edits in the spans {@code checked}, which only real checks bound. */
+  private static List<ClockCorrection> solveInterval(
+      @Nullable ClockEvent startCheck, List<Span> checked) {
+    List<ClockCorrection> corrections = new ArrayList<>();
+    ClockEvent check = startCheck;
+    boolean isStartInferred = false;
+    for (List<Span> paired :
+        startCheck == null ? List.of(checked) : StepPairing.pairSteps(startCheck, checked)) {
+      boolean isEstimate = isStartInferred || paired.stream().anyMatch(span -> span.isInferred);
+      for (List<Span> interval :
+          check == null ? List.of(paired) : DerivedChecks.splitInterval(check, paired)) {
+        for (ClockCorrection item : new AnchorSolver(interval, check).computeCorrections()) {
+          corrections.add(
+              isEstimate ? new ClockCorrection(item.lastSequence(), item.errorMillis()) : item);
+        }
+        check = interval.get(interval.size() - 1).end;
+      }
+      isStartInferred = true;
+    }
+    return corrections;
   }
 
   /**
@@ -144,7 +139,11 @@ public final class ClockHistory {
             stepMillis + Math.abs(check.measureSlew(span.end))
                     <= Math.min(MAX_SKEW_MILLIS, changeMillis / 2)
                 && (isMeasured || (previousCheck != null && isDatedAfter(previousCheck, check)));
-        return (!isUnmoved || isSlewed(previousCheck, check, span.end))
+        boolean isEndedBySleep =
+            previousCheck != null
+                && check.canSleepEndError(span.end)
+                && isOffsetPredicted(previousCheck, check);
+        return (!isUnmoved || isEndedBySleep || isSlewed(previousCheck, check, span.end))
             && !isDatedAfter(check, span.end);
       }
     }

@@ -1,5 +1,6 @@
 package io.syncline.core.clock;
 
+import io.syncline.core.time.Clock;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -17,22 +18,26 @@ final class Span {
   /** In a measured span: how far the wall clock outran the uptime, by forward steps or pauses. */
   private final long excessMillis;
 
-  /** Whether a refused error can have begun in a sleep in this span, although the anchors agree. */
-  boolean canHaveResumedFast;
+  /** Whether {@link StepPairing} has inferred a part of the step, or the check that ends it. */
+  boolean isInferred;
 
-  /** {@link DerivedChecks} can replace a reading by a check. */
+  /** {@link DerivedChecks} and {@link StepPairing} can replace a reading by a check. */
   ClockEvent end;
 
   /** Takes {@link ClockSample#measureStep} of the two events. {@code gaps} is not empty. */
   Span(List<Gap> gaps, ClockEvent end, OptionalLong netStepMillis) {
+    this(gaps, end, netStepMillis, 0);
+  }
+
+  private Span(List<Gap> gaps, ClockEvent end, OptionalLong netStepMillis, long gainMillis) {
     this.gaps = gaps;
     this.end = end;
     isMeasured = netStepMillis.isPresent();
-    this.netStepMillis = netStepMillis.orElse(0);
+    this.netStepMillis = netStepMillis.orElse(0) + gainMillis;
     long regressionMillis = gaps.stream().mapToLong(gap -> gap.backwardStepMillis).sum();
     long unexplainedMillis = isMeasured ? netStepMillis.getAsLong() + regressionMillis : 0;
-    excessMillis = Math.max(0, unexplainedMillis);
-    observedStepMillis = regressionMillis + Math.abs(unexplainedMillis);
+    excessMillis = Math.max(0, unexplainedMillis) + gainMillis;
+    observedStepMillis = regressionMillis + Math.abs(unexplainedMillis) + gainMillis;
     if (netStepMillis.orElse(0) < 0 && unexplainedMillis < ClockSample.MIN_STEP_MILLIS) {
       Gap stepGap = locateBackwardStep(-netStepMillis.getAsLong());
       stepGap.backwardStepMillis += Math.max(0, -unexplainedMillis);
@@ -61,9 +66,32 @@ final class Span {
     return count;
   }
 
-  /** Returns the span for the solvers, to which a wrongly measured sleep is like a reboot. */
-  Span ignoreWrongUptime() {
-    return canHaveResumedFast ? new Span(gaps, end, OptionalLong.empty()) : this;
+  /** Returns a copy without the step, which only removed an error that the uptime shared. */
+  Span cancelStep() {
+    return replaceStep(0);
+  }
+
+  Span replaceStep(long stepMillis) {
+    Span span = new Span(copyGaps(), end, OptionalLong.of(stepMillis));
+    span.isInferred = true;
+    return span;
+  }
+
+  /** Returns a copy in which a sleep has also moved the clock forward by {@code gainMillis}. */
+  Span addSleepGain(long gainMillis) {
+    boolean hasCapacity =
+        gaps.stream().anyMatch(gap -> gap.wallMillis >= gainMillis - Clock.MAX_SKEW_MILLIS);
+    // Otherwise one gap contains both the gain and its correction.
+    Span span =
+        hasCapacity
+            ? new Span(copyGaps(), end, OptionalLong.of(netStepMillis), gainMillis)
+            : new Span(copyGaps(), end, OptionalLong.of(netStepMillis + gainMillis));
+    span.isInferred = true;
+    return span;
+  }
+
+  private List<Gap> copyGaps() {
+    return gaps.stream().map(gap -> new Gap(gap.sequence, gap.wallMillis)).toList();
   }
 
   long getWallMillis() {

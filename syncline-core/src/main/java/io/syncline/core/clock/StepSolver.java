@@ -263,6 +263,13 @@ final class StepSolver {
    */
   private void balanceBackwardStep(Gap backward) {
     long stepMillis = Math.min(unassignedMillis, backward.backwardStepMillis);
+    Optional<Gap> correction =
+        findFirstGap(
+            startsSlowBoot(backward) ? listGapsBeforeNextReboot(backward) : List.of(), stepMillis);
+    if (correction.isPresent()) {
+      addForwardStep(correction.get(), stepMillis);
+      return;
+    }
     for (Span span : spans) {
       long hiddenMillis = span.getUnassignedExcessMillis() - stepMillis;
       if (hiddenMillis > 0
@@ -275,7 +282,55 @@ final class StepSolver {
         return;
       }
     }
-    assignToFirstGap(stepMillis);
+    findFirstGap(listGapsAfterEarlierCorrection(backward), stepMillis)
+        .ifPresentOrElse(
+            gap -> addForwardStep(gap, stepMillis), () -> assignToFirstGap(stepMillis));
+  }
+
+  /** Returns whether a boot's first reading, after {@code gap}, is dated before the first check. */
+  private boolean startsSlowBoot(Gap gap) {
+    long elapsedMillis =
+        gaps.subList(0, gaps.indexOf(gap) + 1).stream().mapToLong(item -> item.wallMillis).sum();
+    return startErrorMillis + elapsedMillis < -MAX_SKEW_MILLIS
+        && spans.stream().anyMatch(span -> !span.isMeasured && span.getLastGap().equals(gap));
+  }
+
+  /** Returns the unmeasured gaps between {@code gap}, which ends a span, and the next boot. */
+  private List<Gap> listGapsBeforeNextReboot(Gap gap) {
+    return spans.stream()
+        .dropWhile(span -> !span.getLastGap().equals(gap))
+        .skip(1)
+        .filter(span -> !span.isMeasured || span.getUnassignedExcessMillis() > 0)
+        .findFirst()
+        .filter(span -> !span.isMeasured)
+        .map(span -> span.gaps)
+        .orElse(List.of());
+  }
+
+  /**
+   * Returns the gaps of the reboots between {@code backward} and the previous backward step. If
+   * each of two boots has such a step, each had an error of its own, and the errors do not add up.
+   */
+  private List<Gap> listGapsAfterEarlierCorrection(Gap backward) {
+    List<Gap> candidates = new ArrayList<>();
+    boolean hasEarlierStep = false;
+    for (Span span : spans) {
+      for (Gap gap : span.gaps) {
+        // The last gap of a reboot runs backward also if the boot has a slow clock.
+        boolean isCorrection =
+            gap.backwardStepMillis > MAX_SKEW_MILLIS
+                && (span.isMeasured || !gap.equals(span.getLastGap()));
+        if (gap.equals(backward)) {
+          return isCorrection && hasEarlierStep ? candidates : List.of();
+        } else if (gap.backwardStepMillis > MAX_SKEW_MILLIS) {
+          hasEarlierStep = isCorrection;
+          candidates.clear();
+        } else if (!span.isMeasured && gap.equals(span.getLastGap())) {
+          candidates.add(gap);
+        }
+      }
+    }
+    return List.of();
   }
 
   /** A later excess does not enlarge a measured step, which would move slow edits too far. */

@@ -16,7 +16,9 @@ import io.syncline.storage.capture.OutboxSql;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Stores what a site has observed about its wall clock, for {@link ClockHistory}. */
@@ -186,6 +188,20 @@ final class ClockSamples {
                     Clock.MAX_SKEW_MILLIS));
   }
 
+  /**
+   * Removes the sleeps between the last two passed checks if the first one preceded {@code
+   * endMillis}. The fleet's step back then explains this clock's, which corrects no resume.
+   */
+  void discardSleeps(long endMillis) {
+    database.execute(
+        """
+        UPDATE _syncline_clock_event AS event SET sleep_millis = (SELECT sleep_millis
+          FROM _syncline_clock_event WHERE origin_id = event.origin_id ORDER BY id DESC LIMIT 1)
+        WHERE id >= (SELECT id FROM (SELECT id, wall_millis FROM _syncline_clock_event
+          WHERE kind = 'ACCEPTANCE' ORDER BY id DESC LIMIT 1 OFFSET 1) WHERE wall_millis <= ?)""",
+        endMillis + Clock.MAX_SKEW_MILLIS);
+  }
+
   /** Returns whether the clock has run for {@code ageMillis} since the last event, with no step. */
   boolean isLastEventOlderThan(long ageMillis) {
     ClockSample sample = ClockSample.read(clock);
@@ -233,12 +249,45 @@ final class ClockSamples {
     clearRefusal();
   }
 
+  List<ClockEvent> listEvents() {
+    return database.queryList(SELECT_SQL + "ORDER BY sequence, id", ClockSamples::readEvent);
+  }
+
+  /**
+   * Takes the results of the {@code events} that are stored here too, and returns the events after
+   * the last of those. They come from a file that has continued this one's evidence.
+   */
+  List<ClockEvent> updateSharedEvents(List<ClockEvent> events) {
+    Set<ClockSample> samples =
+        listEvents().stream().map(ClockEvent::sample).collect(Collectors.toSet());
+    int newIndex = events.size();
+    for (int index = 0; index < events.size(); index++) {
+      ClockEvent event = events.get(index);
+      if (samples.contains(event.sample())) {
+        newIndex = index + 1;
+        database.execute(
+            """
+            UPDATE _syncline_clock_event SET kind = ?, offset_millis = ?
+            WHERE depot_origin_id NOT NULL AND wall_millis = ? AND uptime_millis = ?""",
+            event.kind().name(),
+            event.offsetMillis(),
+            event.sample().wallMillis(),
+            event.sample().uptime().millis());
+      }
+    }
+    return events.subList(newIndex, events.size());
+  }
+
+  /** Stores {@code event}, which follows every edit. */
+  void appendEvent(ClockEvent event) {
+    insertEvent(event.withSequence(getLastSequence()));
+  }
+
   /** Applies the stored events and the present time to the outbox. Needs a read snapshot. */
   List<ClockCorrection> computeCorrections(EditTimes editTimes) {
     editTimes.readNewTimes(database);
-    List<ClockEvent> events =
-        database.queryList(SELECT_SQL + "ORDER BY sequence, id", ClockSamples::readEvent);
-    events.add(new ClockEvent(getLastSequence(), Kind.READING, ClockSample.read(clock), 0));
+    List<ClockEvent> events = listEvents();
+    events.add(createReading(getLastSequence(), ClockSample.read(clock)));
     return new RestampedRanges(database)
         .overrideCorrections(editTimes.createHistory(events).computeCorrections());
   }
@@ -287,8 +336,8 @@ final class ClockSamples {
 
   /**
    * Of checks without an edit or a step between them, the first and the last are needed. A reading
-   * is needed next to a step, before a sleep, after slewing, if it is behind an edit, or if it is
-   * the last one before edits.
+   * is needed next to a step or a sleep, after slewing, if it is behind an edit, or if it is the
+   * last one before edits.
    */
   private boolean isRedundant(ClockEvent previous, ClockEvent event, ClockEvent next) {
     if (event.kind() != next.kind()
@@ -300,7 +349,8 @@ final class ClockSamples {
     if (event.kind() != Kind.READING) {
       return previous.kind() == event.kind() && previous.sequence() == next.sequence();
     }
-    if (Math.abs(previous.measureSlew(event)) >= ClockSample.ANCHOR_INTERVAL_MILLIS) {
+    if (Math.abs(previous.measureSlew(event)) >= ClockSample.ANCHOR_INTERVAL_MILLIS
+        || previous.hasSleptUntil(event)) {
       return false;
     }
     long earlierEditMillis = readLastEditMillisBetween(previous, event);

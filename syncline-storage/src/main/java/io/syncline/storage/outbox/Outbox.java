@@ -461,12 +461,40 @@ public final class Outbox {
    * too, and the unsealed ones must stay in order with them.
    */
   public void recordClockAccepted(long offsetMillis, FleetStep step) {
+    applyFleetStep(step, () -> recordClockAccepted(offsetMillis));
+  }
+
+  /** Returns the stored clock evidence, oldest first. */
+  public List<ClockEvent> listClockEvents() {
+    return clockSamples.listEvents();
+  }
+
+  /**
+   * Continues the clock evidence with the {@code events} of the file that has replaced this one.
+   * The last event is a passed check, by a depot whose time had made {@code step}.
+   */
+  public void continueClockEvents(List<ClockEvent> events, FleetStep step) {
+    database.runInTransaction(
+        () -> {
+          List<ClockEvent> newEvents = clockSamples.updateSharedEvents(events);
+          if (!newEvents.isEmpty()) {
+            int checkIndex = newEvents.size() - 1;
+            newEvents.subList(0, checkIndex).forEach(clockSamples::appendEvent);
+            applyFleetStep(step, () -> clockSamples.appendEvent(newEvents.get(checkIndex)));
+          }
+        });
+  }
+
+  private void applyFleetStep(FleetStep step, Runnable checkRecorder) {
     database.runInTransaction(
         () -> {
           if (step.stepMillis() > 0) {
             clockSamples.excuseForwardStep(step.stepMillis(), step.endMillis());
           }
-          recordClockAccepted(offsetMillis);
+          checkRecorder.run();
+          if (step.stepMillis() < 0) {
+            clockSamples.discardSleeps(step.endMillis());
+          }
           if (step.stepMillis() < 0 && getFirstEditMillis() <= step.endMillis()) {
             restampedRanges.exemptEditsBefore(
                 step, clockSamples.computeCorrections(new EditTimes()));
@@ -511,6 +539,11 @@ public final class Outbox {
   /** Returns the latest restampings, newest first. */
   public List<Restamping> listRestampings() {
     return restampLog.listEntries();
+  }
+
+  /** Lists a restamping of this site's edits that another file has sealed. */
+  public void addRestamping(Restamping restamping) {
+    database.runInTransaction(() -> restampLog.addEntry(restamping));
   }
 
   private EditCursor openCursor(ReadPosition position, long maxSequence, Catalog catalog) {

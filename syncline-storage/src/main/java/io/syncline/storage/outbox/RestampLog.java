@@ -54,15 +54,19 @@ final class RestampLog {
       afterSequence = lastSequence;
     }
     if (editCount > 0) {
-      database.execute(
-          "INSERT INTO _syncline_restamping VALUES(NULL, ?, ?, ?, ?)",
-          sealMillis,
-          editCount,
-          maxErrorMillis,
-          isMeasured ? 1 : 0);
-      database.execute(
-          "DELETE FROM _syncline_restamping WHERE id <= last_insert_rowid() - ?", MAX_ENTRY_COUNT);
+      addEntry(new Restamping(sealMillis, editCount, OptionalLong.of(maxErrorMillis), isMeasured));
     }
+  }
+
+  void addEntry(Restamping entry) {
+    database.execute(
+        "INSERT INTO _syncline_restamping VALUES(NULL, ?, ?, ?, ?)",
+        entry.sealMillis(),
+        entry.editCount(),
+        entry.errorMillis().orElseThrow(),
+        entry.isMeasured() ? 1 : 0);
+    database.execute(
+        "DELETE FROM _syncline_restamping WHERE id <= last_insert_rowid() - ?", MAX_ENTRY_COUNT);
   }
 
   List<Restamping> listEntries() {

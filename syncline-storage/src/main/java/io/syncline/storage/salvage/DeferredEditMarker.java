@@ -7,6 +7,8 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.outbox.Restamping;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -76,6 +78,11 @@ public record DeferredEditMarker(
         .getBytes(StandardCharsets.UTF_8);
   }
 
+  /** Returns the file of the {@link DeferredClockCheck}, which exists once a check has passed. */
+  public Path getClockCheckFile() {
+    return directory.resolve(DeferredClockCheck.FILE_NAME);
+  }
+
   public boolean isDue(ReplicaSchema schema) {
     return schema.getLatestVersion() >= schemaVersion
         && !isIncompatible(schema)
@@ -119,9 +126,15 @@ public record DeferredEditMarker(
             scratchDirectory.resolve("readable.db"),
             target)) {
       new OutboxRecovery(copy, report).recoverEdits(null);
-      copy.replica().getOutbox().recordClockAccepted(0);
+      Outbox outbox = copy.replica().getOutbox();
+      if (Files.exists(getClockCheckFile())) {
+        DeferredClockCheck check = DeferredClockCheck.readFile(getClockCheckFile());
+        outbox.continueClockEvents(check.events(), check.fleetStep());
+      }
+      outbox.recordClockAccepted(0);
+      List<Restamping> earlierRestampings = outbox.listRestampings();
       copy.replica().setExecutors(StorageExecutors.DIRECT).sealEdits(clockCheck);
-      if (copy.replica().getOutbox().getEditCount() > 0) {
+      if (outbox.getEditCount() > 0) {
         report.addLoss("the unsent edits that drift withholds");
       }
       RepublishedMigrations migrations =
@@ -138,6 +151,9 @@ public record DeferredEditMarker(
       new SealedBatchTransfer(copy, target, report)
           .setRepublishedHashes(migrations.getRepublishedHashes())
           .copyBatches();
+      outbox.listRestampings().stream()
+          .filter(restamping -> !earlierRestampings.contains(restamping))
+          .forEach(target.getOutbox()::addRestamping);
     }
     FileWarnings.recordReplacementLosses(
         database, directory, report.getLosses(), clock.getEpochMillis());

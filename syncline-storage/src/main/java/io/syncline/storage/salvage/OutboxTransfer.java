@@ -53,8 +53,8 @@ final class OutboxTransfer {
   }
 
   /**
-   * Adds the clock events of {@code source}, whose outbox is empty. Those of {@code target} stay
-   * only if they date its edits. Needs a transaction.
+   * Adds the clock events of {@code source}, whose outbox is empty or deferred. Those of {@code
+   * target} stay only if they date its edits. Needs a transaction.
    */
   static void copyClockEvents(Replica target) {
     Database database = target.getDatabase();

@@ -288,7 +288,15 @@ public final class ReplicaSalvage {
     return true;
   }
 
+  /** The target continues the copy's clock evidence, for the {@link DeferredClockCheck}. */
   private void deferEdits(String condition) {
+    if (!copy.isAnyDamaged("_syncline_clock_event")) {
+      SalvageReport.tryStep(
+          () -> {
+            attachCopy();
+            target.getDatabase().runInTransaction(() -> OutboxTransfer.copyClockEvents(target));
+          });
+    }
     new DeferredEditMarker(
             previousDirectory,
             copySchema.getVersion(),
@@ -338,9 +346,12 @@ public final class ReplicaSalvage {
   }
 
   private void attachCopy() {
-    target
-        .getDatabase()
-        .execute("ATTACH ? AS source", Database.toUri(copy.getDatabase().getFile()) + "?mode=ro");
+    Database database = target.getDatabase();
+    if (database.queryLong("SELECT count(*) FROM pragma_database_list WHERE name = 'source'")
+        == 0) {
+      database.execute(
+          "ATTACH ? AS source", Database.toUri(copy.getDatabase().getFile()) + "?mode=ro");
+    }
   }
 
   private void copySiteTable(String name, String description) {

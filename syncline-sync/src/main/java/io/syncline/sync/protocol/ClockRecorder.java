@@ -1,19 +1,29 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.core.clock.ClockEvent;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.clock.FleetStep;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
+import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.salvage.DeferredClockCheck;
+import io.syncline.storage.salvage.DeferredEditMarker;
+import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.RestampedRanges;
 import io.syncline.sync.protocol.wire.Welcome;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.Site;
 import io.syncline.sync.wire.ClockComparison;
 import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ClockStepDetector;
 import io.syncline.sync.wire.RestampCodec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -27,10 +37,12 @@ public final class ClockRecorder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockRecorder.class);
 
   private final Clock clock;
+  private final Site site;
   private final StorageWorker<Replica> replica;
   private boolean isSampling;
 
-  ClockRecorder(Clock clock, StorageWorker<Replica> replica) {
+  ClockRecorder(Clock clock, Site site, StorageWorker<Replica> replica) {
+    this.site = site;
     this.clock = clock;
     this.replica = replica;
   }
@@ -77,13 +89,43 @@ public final class ClockRecorder {
                           .getDisputedOriginIdsList()
                           .forEach(opened.getOutbox()::disputeRefusals);
                       depotSamples.forEach(opened.getOutbox()::resolveProvisionalRefusals);
-                      opened.getOutbox().recordClockAccepted(offsetMillis, fleetStep);
-                      steps.checkNoStep();
+                      recordPassedCheck(opened.getOutbox(), offsetMillis, fleetStep, steps);
                       opened
                           .getOutbox()
                           .getRestampedRanges()
                           .addRanges(RestampCodec.decodeRanges(ranges));
                     }));
+  }
+
+  /** The check removes the evidence before it, so deferred edits get a copy of both. */
+  private void recordPassedCheck(
+      Outbox outbox, long offsetMillis, FleetStep fleetStep, ClockStepDetector steps) {
+    List<Path> files = listMissingCheckFiles();
+    List<ClockEvent> events = new ArrayList<>();
+    if (!files.isEmpty()) {
+      outbox.recordClockSample();
+      events.addAll(outbox.listClockEvents());
+    }
+    outbox.recordClockAccepted(offsetMillis, fleetStep);
+    steps.checkNoStep();
+    if (!files.isEmpty()) {
+      events.add(outbox.findLastClockCheck().orElseThrow());
+      DeferredClockCheck check = new DeferredClockCheck(events, fleetStep);
+      files.forEach(file -> DurableFiles.writePrivateFile(file, check::writeContent));
+    }
+  }
+
+  private List<Path> listMissingCheckFiles() {
+    try {
+      return DeferredEditMarker.listMarked(site.getDirectory()).stream()
+          .map(DeferredEditMarker::getClockCheckFile)
+          .filter(Files::notExists)
+          .toList();
+    } catch (IOException e) {
+      // DeferredEditPoller reports the same failure, and takes over no edits.
+      LOGGER.debug("cannot list the deferred edits of {}", site.getDirectory(), e);
+      return List.of();
+    }
   }
 
   /** Returns a Hello with only the fields that describe the stored clock evidence. */

@@ -53,7 +53,7 @@ public final class NodeServices {
     log = new LogService(environment, logOpener, settings.logReaderCount());
     replica = createReplicaWorker("replica");
     applier = new Applier(environment.getClock(), log, replica, new MergeLoop(site, logOpener));
-    clockRecorder = new ClockRecorder(environment.getClock(), replica);
+    clockRecorder = new ClockRecorder(environment.getClock(), site, replica);
   }
 
   public Environment getEnvironment() {

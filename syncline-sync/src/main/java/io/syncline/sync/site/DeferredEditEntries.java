@@ -3,6 +3,7 @@ package io.syncline.sync.site;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.salvage.DeferredClockCheck;
 import io.syncline.storage.salvage.DeferredEditMarker;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
@@ -17,6 +18,7 @@ import java.util.List;
 final class DeferredEditEntries {
   private static final String ENTRY_PREFIX = "replaced/";
   private static final String MARKER_ENTRY = ENTRY_PREFIX + DeferredEditMarker.MARKER_NAME;
+  private static final String CLOCK_CHECK_ENTRY = ENTRY_PREFIX + DeferredClockCheck.FILE_NAME;
   private static final List<String> DATABASE_NAMES = List.of("data.db", "control.db");
 
   private DeferredEditEntries() {}
@@ -32,6 +34,9 @@ final class DeferredEditEntries {
         writer.addFile(ENTRY_PREFIX + name, tryCopyPages(file, copy) ? copy : file);
         DatabaseFiles.deleteDatabase(copy);
       }
+    }
+    if (Files.exists(edits.getClockCheckFile())) {
+      writer.addFile(CLOCK_CHECK_ENTRY, edits.getClockCheckFile());
     }
   }
 
@@ -61,6 +66,12 @@ final class DeferredEditEntries {
         if (reader.isAtEntry(ENTRY_PREFIX + name)) {
           reader.extractFile(ENTRY_PREFIX + name, directory.resolve(name), TransferProgress.NONE);
         }
+      }
+      if (reader.isAtEntry(CLOCK_CHECK_ENTRY)) {
+        reader.extractFile(
+            CLOCK_CHECK_ENTRY,
+            directory.resolve(DeferredClockCheck.FILE_NAME),
+            TransferProgress.NONE);
       }
       DurableFiles.writePrivateFile(
           new SiteLayout(directory).getIdentityFile(), output -> output.write(identity));
