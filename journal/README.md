@@ -7,7 +7,7 @@ were squashed, so the ids that entries give for them, and the removed alternativ
 Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](capture-triggers.md),
 [the stream log](stream-log.md), [late edits](late-edits.md) and [the page merge](page-merge.md).
 
-[`bugs/`](bugs) has a note for each bug up to release 0.3.0, named by the bug's id, with its cause and the failed attempts.
+[`bugs/`](bugs) has a note for each bug, with its cause and the failed attempts. Those up to release 0.3.0 are named by the bug's id, and those of 0.5.0 by its script.
 
 ## Recording edits
 
@@ -27,6 +27,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Restamping](restamping.md) | How are edits dated that were made under a wrong clock? |
 | [Seal speed](seal-speed.md) | How are edits sealed outside the write lock? |
 | [JDBC driver](jdbc-driver.md) | Subclass or wrap sqlite-jdbc, and when to begin a transaction? |
+| [Step pairing](step-pairing.md) | Which clock step corrects an error, and which starts one? |
 
 ## Merging
 
@@ -48,6 +49,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Write scheduling](write-scheduling.md), and the earlier [merge pacing](merge-pacing.md) | How does sync share the write lock with applications? |
 | [Page size](page-size.md) | Do smaller pages make a merge faster? |
 | [Device memory](device-memory.md) | How does a sync stay within 512 MB? |
+| [Duplicate batches](duplicate-batches.md) | How is an old duplicate told from a batch of a fork? |
 
 ## Schema changes
 
@@ -63,6 +65,10 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Keys in migrations](migration-keys.md) | May a migration give a new row the key of a deleted one? |
 | [Migration speed](migration-speed.md) | How does a migration avoid regenerating every trigger? |
 | [Online migrations](online-migrations.md) | How does a large migration run outside the write lock? |
+| [Published keys](published-keys.md) | How does a row keep its key when a file runs again? |
+| [Listing by experiment](listing-by-experiment.md) | Which late writes does a file discard? |
+| [Masked writes](masked-writes.md) | How does a correction see a write that a late INSERT hides? |
+| [Correction inputs](correction-inputs.md) | When does headquarters have every edit that a correction needs? |
 
 ## The fleet
 
@@ -93,6 +99,8 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Load on a depot](depot-load.md) | What do a bounded WAL and many watchers cost? |
 | [1,000 depots](thousand-depots.md) | Do 1,000 depot processes converge after faults? |
 | [Working day](working-day.md) | What does a constant flow of small edits cost a laptop? |
+| [Pinned partition removal](pinned-partition-removal.md) | How does a laptop leave a partition without a snapshot? |
+| [Versions of 0.5.0](release-0.5.0-formats.md) | Why do fixes need a new feature level? |
 
 ## Damage and recovery
 
@@ -104,6 +112,8 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Replaced files](replaced-files.md) | What happens when a file is restored, copied, foreign or corrupt? |
 | [Damaged files](damaged-files.md) | How does a site treat damaged row clocks, and what does salvage keep? |
 | [Damaged records](damaged-records.md) | How does the only copy of a batch survive a flipped bit? |
+| [Export replay](export-replay.md) | How is an exported script applied among later writes? |
+| [Stale table copies](stale-table-copies.md) | How does `repair` tell a client's write from an outdated copy? |
 
 ## Commands and code
 
@@ -139,3 +149,4 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [First version](first-version.md), [figures](figures-0.1.0.md) and [fault results](fault-results-0.1.0.md) of 0.1.0 | What are later releases compared with? |
 | [Review of limits and tests](review-0.4.0.md) | Which proposed limits of 0.4.0 failed, and which tests are weaker? |
 | [Review of the remaining limits](review-remaining-limits.md) | Which narrower limits held, and which fixes leave a part of their bug? |
+| [Expected failures](expected-failures.md) | How does every open bug get a test? |
