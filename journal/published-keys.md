@@ -22,6 +22,9 @@ In a test with four jobs and four technicians, that rule listed an edit needless
 A computed key is not renamed if it is a foreign key, or if it can be the key of a source row and either the table had it before the file or nothing refers to the table.
 A new row first kept its computed key if that was free. `GeneratedCorrectionTest` showed that a restored headquarters then gives it another one, so it now gets a hash of its identity.
 
+The comparison sees only the columns that headquarters computes. So a new table's keys are not renamed if another column has a foreign key to it,
+or if two new tables would get different keys for one computed value and one of them has no declared reference. Without any reference, new rows of a new table keep the file's own keys.
+
 ## Files of release 0.4.0
 
 Their stored keys and random values are hashes of the old identities. A first plan was to fail each run in which an old identity changes. Instead

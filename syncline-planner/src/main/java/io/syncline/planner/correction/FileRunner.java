@@ -108,8 +108,14 @@ final class FileRunner {
                     keys.chooseRenaming(
                         result, shadow.getSchema().getCatalog(), migration.getCatalog()));
       }
-      if (!renaming.isEmpty() && !renameKeys(shadow, resultFile, keys, renaming, mode)) {
-        database.runInTransaction(keys::keepNaturalKeys);
+      if (!renaming.isEmpty()) {
+        RenamingOutcome outcome = renameKeys(shadow, resultFile, keys, renaming, mode);
+        if (outcome != RenamingOutcome.APPLIED) {
+          boolean hasReference =
+              outcome == RenamingOutcome.REJECTED
+                  || renaming.keySet().stream().anyMatch(this::hasLiveForeignKeyTo);
+          database.runInTransaction(() -> keys.keepNaturalKeys(hasReference));
+        }
       }
       new Metadata(database).setValue(STEP_COUNT_NAME, execution.stepCount);
       return Optional.empty();
@@ -142,8 +148,26 @@ final class FileRunner {
     }
   }
 
+  /** A later version can have added the foreign key. */
+  private boolean hasLiveForeignKeyTo(int tableId) {
+    return replica
+            .getDatabase()
+            .queryLong(
+                """
+        SELECT 1 FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS reference
+        WHERE child.type = 'table' AND reference."table" = ? COLLATE NOCASE""",
+                replica.getSchema().getCatalog().getTable(tableId).getName())
+        != 0;
+  }
+
+  private enum RenamingOutcome {
+    APPLIED,
+    UNREFERENCED,
+    REJECTED
+  }
+
   /** Replaces {@code resultFile} by the result under stored keys, if that is equivalent. */
-  private boolean renameKeys(
+  private RenamingOutcome renameKeys(
       Replica shadow,
       Path resultFile,
       RunKeys keys,
@@ -156,19 +180,20 @@ final class FileRunner {
           Database database = Database.open(renamedFile, clock);
           RowReader rows = new RowReader(database, migration.getCatalog())) {
         RenamedResult renamed = new RenamedResult(migration, recipe, natural, rows, renaming);
-        if (!renamed.repairReferences()
-            || !(renamed.hasReference() || keys.renamesSurrogateKeys())) {
-          return false;
+        if (!renamed.repairReferences(keys.getNewTableIds())) {
+          return RenamingOutcome.REJECTED;
+        } else if (!renamed.hasReference() && !keys.renamesSurrogateKeys()) {
+          return RenamingOutcome.UNREFERENCED;
         }
       }
       DatabaseFiles.deleteDatabase(resultFile);
       ShadowRun.copyFile(renamedFile, resultFile);
-      return true;
+      return RenamingOutcome.APPLIED;
     } catch (SynclineException e) {
       if (e instanceof StorageException error && !error.isStatementError()) {
         throw e;
       }
-      return false;
+      return RenamingOutcome.REJECTED;
     } finally {
       DatabaseFiles.deleteDatabase(renamedFile);
     }

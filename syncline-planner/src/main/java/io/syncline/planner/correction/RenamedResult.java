@@ -55,8 +55,13 @@ final class RenamedResult {
     this.renaming = renaming;
   }
 
-  /** Repairs the references, and returns whether the results are then equal up to the renaming. */
-  boolean repairReferences() {
+  /**
+   * Repairs the references, and returns whether the results are then equal up to the renaming.
+   *
+   * @param newTableIds the tables that the file adds, and in which a computed key is renamed
+   */
+  boolean repairReferences(Set<Integer> newTableIds) {
+    Set<Integer> unreferencedIds = new HashSet<>(newTableIds);
     Database database = renamed.getDatabase();
     database.runInTransaction(
         () -> {
@@ -66,12 +71,37 @@ final class RenamedResult {
           for (Table table : migration.getCatalog().getLiveTables()) {
             Map<Integer, Integer> parentIds = readParentIds(table);
             hasReference |= parentIds.values().stream().anyMatch(renaming::containsKey);
+            unreferencedIds.removeAll(parentIds.values());
             if (recipe.writtenTableIds().contains(table.getId())) {
               compareTable(table, parentIds);
             }
+            parentIds.forEach(
+                (columnId, parentId) ->
+                    isEquivalent &= !newTableIds.contains(parentId) || canRepair(table, columnId));
           }
         });
-    return isEquivalent && possibleReferences.stream().noneMatch(this::containsOnlyKeys);
+    return isEquivalent
+        && possibleReferences.stream().noneMatch(this::containsOnlyKeys)
+        && unreferencedIds.stream().noneMatch(id -> splitsSharedKey(id, newTableIds));
+  }
+
+  /**
+   * Returns false for a column that a rebuild, a transform or a later file fills. It can get
+   * natural keys from late edits that the shadow replica lacks.
+   */
+  private boolean canRepair(Table table, int columnId) {
+    return table.getCreatedVersion() == migration.getVersion()
+        ? recipe.writtenTableIds().contains(table.getId())
+        : isAssigned(table, columnId);
+  }
+
+  /** The key of {@code tableId} can be an undeclared reference to one of {@code otherIds}. */
+  private boolean splitsSharedKey(int tableId, Set<Integer> otherIds) {
+    Map<Long, Long> keys = renaming.getOrDefault(tableId, Map.of());
+    return otherIds.stream()
+        .flatMap(id -> renaming.getOrDefault(id, Map.of()).entrySet().stream())
+        .anyMatch(
+            entry -> !entry.getValue().equals(keys.getOrDefault(entry.getKey(), entry.getValue())));
   }
 
   /** Without a reference to them, computed keys can stand for the rows of the file's source. */
@@ -172,10 +202,14 @@ final class RenamedResult {
   private boolean isComputed(Table table, Column column) {
     return table.getCreatedVersion() == migration.getVersion()
         || column.addedVersion() == migration.getVersion()
-        || recipe.assignments().stream()
-            .anyMatch(
-                assignment ->
-                    assignment.tableId() == table.getId() && assignment.columnId() == column.id());
+        || isAssigned(table, column.id());
+  }
+
+  private boolean isAssigned(Table table, int columnId) {
+    return recipe.assignments().stream()
+        .anyMatch(
+            assignment ->
+                assignment.tableId() == table.getId() && assignment.columnId() == columnId);
   }
 
   /** A reference column can have one other value, which stands for no row. */

@@ -11,10 +11,12 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.planner.publish.RowKeySource;
 import io.syncline.storage.schema.TableInfo;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * The keys of one run of a file. A published key keeps its row, and the result equals that of plain
@@ -36,6 +38,11 @@ final class RunKeys implements RowKeySource {
 
   /** The keys of the second execution, by identity. It is empty during the first. */
   private final Map<Long, Long> renamedKeys = new HashMap<>();
+
+  /** The tables that the file adds, and in which a computed key is renamed. */
+  private final Set<Integer> newTableIds = new HashSet<>();
+
+  private boolean renamesSurrogateKeys;
 
   private static final class TableKeys {
     /** The name of the table when the file inserted its rows. */
@@ -127,9 +134,9 @@ final class RunKeys implements RowKeySource {
     keysByTableName.forEach(
         (name, keys) -> {
           Table table = catalog.findLiveTable(name).orElseThrow();
+          boolean isNewTable = previous.findLiveTable(name).isEmpty();
           boolean hasPreviousRows =
-              previous.findLiveTable(name).isPresent()
-                  && TableInfo.readTable(shadow, name).hasRowidAlias();
+              !isNewTable && TableInfo.readTable(shadow, name).hasRowidAlias();
           // A key that the table had before the file names that row, whatever its other values.
           keys.keysByIdentity
               .values()
@@ -142,12 +149,17 @@ final class RunKeys implements RowKeySource {
           keys.identitiesByKey.values().retainAll(keys.keysByIdentity.keySet());
           keys.keysByIdentity.forEach(
               (identity, key) -> {
+                boolean isPublished = storedKeys.readKey(identity).isPresent();
                 long storedKey =
                     key.isComputed
                         ? chooseStoredKey(result, name, keys, identity, key.value)
                         : storedKeys.readKey(identity).orElseThrow();
                 if (storedKey != key.value) {
                   renamedKeys.put(identity, storedKey);
+                  renamesSurrogateKeys |= key.isSurrogate && (isPublished || !isNewTable);
+                  if (isNewTable && key.isComputed) {
+                    newTableIds.add(table.getId());
+                  }
                   renaming
                       .computeIfAbsent(table.getId(), id -> new HashMap<>())
                       .put(key.value, storedKey);
@@ -184,23 +196,37 @@ final class RunKeys implements RowKeySource {
 
   /**
    * Returns whether a row that {@link #chooseRenaming} renames has a key that names no source row.
+   * A new row of a new table does not count, because a later file can compute its key again.
    */
   boolean renamesSurrogateKeys() {
-    return keysByTableName.values().stream()
-        .flatMap(keys -> keys.keysByIdentity.entrySet().stream())
-        .anyMatch(entry -> entry.getValue().isSurrogate && renamedKeys.containsKey(entry.getKey()));
+    return renamesSurrogateKeys;
   }
 
-  /** Stores the keys of the first execution. Throws if that gives a published key another row. */
-  void keepNaturalKeys() {
+  Set<Integer> getNewTableIds() {
+    return newTableIds;
+  }
+
+  /**
+   * Stores the keys of the first execution. Throws if that gives a published key another row.
+   *
+   * @param hasReference if false, a group that replaces another under the key of one source row is
+   *     the same row
+   */
+  void keepNaturalKeys(boolean hasReference) {
     keysByTableName.forEach(
         (name, keys) ->
             keys.keysByIdentity.forEach(
                 (identity, key) -> {
                   if (!renamedKeys.containsKey(identity)) {
                     return;
-                  } else if (!key.isComputed
-                      || storedKeys.hasOtherOwner(keys.tableName, key.value, identity)) {
+                  }
+                  long owner = storedKeys.findOwner(keys.tableName, key.value).orElse(identity);
+                  boolean isSameRow =
+                      owner == identity
+                          || !(hasReference
+                              || key.isSurrogate
+                              || keys.keysByIdentity.containsKey(owner));
+                  if (!key.isComputed || !isSameRow) {
                     throw new SynclineException(
                         Text.format(
                             "the result depends on the key %d in table %s, which its row cannot get",

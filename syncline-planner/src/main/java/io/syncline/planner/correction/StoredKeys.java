@@ -116,7 +116,12 @@ final class StoredKeys {
 
   /** Returns whether the computed {@code key} has belonged to another row than {@code identity}. */
   boolean hasOtherOwner(String tableName, long key, long identity) {
-    return readKey(RowKeySource.computeOwnerIdentity(tableName, key)).orElse(identity) != identity;
+    return findOwner(tableName, key).orElse(identity) != identity;
+  }
+
+  /** Returns the identity of the last row that has had the computed {@code key}. */
+  Optional<Long> findOwner(String tableName, long key) {
+    return readKey(RowKeySource.computeOwnerIdentity(tableName, key));
   }
 
   static boolean containsKey(Database database, String tableName, long key) {

@@ -2,11 +2,13 @@ package io.syncline.planner.plan;
 
 import static io.syncline.core.sql.SqlText.foldCase;
 
+import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -92,7 +94,13 @@ public final class DistinctValueTables {
                         .anyMatch(
                             token -> token.matchesAny("DISTINCT", "GROUP", "UNION", "EXCEPT"))));
     List<List<Token>> results = branch.results();
+    Set<String> identifyingNames = new HashSet<>();
     if (results.size() == names.size()) {
+      IntStream.range(0, names.size())
+          .filter(index -> isSingleSource && uniqueNames.contains(names.get(index)))
+          .mapToObj(index -> Expressions.removeAlias(branch.results().get(index)))
+          .filter(RowIdentities::isColumnName)
+          .forEach(result -> identifyingNames.addAll(Expressions.findColumnNames(result)));
       results =
           IntStream.range(0, names.size())
               .filter(index -> !uniqueNames.contains(names.get(index)))
@@ -103,7 +111,15 @@ public final class DistinctValueTables {
         .allMatch(
             result ->
                 !containsAggregate(result)
-                    && (isDeduplicated || branch.from().isEmpty() || !readsColumn(result)));
+                    && (isDeduplicated
+                        || branch.from().isEmpty()
+                        || !readsColumn(result)
+                        || readsOnlyColumns(result, identifyingNames)));
+  }
+
+  private static boolean readsOnlyColumns(List<Token> result, Set<String> names) {
+    return result.stream().noneMatch(token -> token.matchesAny("SELECT", "*"))
+        && names.containsAll(Expressions.findColumnNames(Expressions.removeAlias(result)));
   }
 
   /** Unlike {@link RowIdentities#hasAggregate}, it also searches subqueries. */

@@ -221,6 +221,8 @@ class CorrectedRowTest {
       true | INSERT INTO kind(code, detail) SELECT DISTINCT state, upper(state) FROM job
       true | INSERT OR IGNORE INTO kind(code, detail) SELECT state, 'imported' FROM job
       false | INSERT INTO kind(code, detail) SELECT state, sum(hours) FROM job GROUP BY state
+      true | INSERT OR IGNORE INTO kind(code, detail) SELECT state, upper(state) FROM job
+      false | INSERT OR IGNORE INTO kind(code, detail) SELECT state, state + hours FROM job
       false | INSERT OR IGNORE INTO kind(code, detail) SELECT state, hours FROM job
       false | INSERT INTO kind(code) SELECT DISTINCT state FROM job; UPDATE kind SET detail = (SELECT count(*) FROM job WHERE state = code)
       """)

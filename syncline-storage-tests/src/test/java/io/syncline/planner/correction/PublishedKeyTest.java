@@ -193,6 +193,36 @@ class PublishedKeyTest {
     fleet.assertRows("SELECT id FROM technician", "1", "2");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      CREATE TABLE counter(number INTEGER PRIMARY KEY); INSERT INTO counter SELECT max(id) + 1 FROM job # INSERT INTO job(id) VALUES (5) # SELECT * FROM counter
+      CREATE TABLE counter(number INTEGER PRIMARY KEY, name); INSERT INTO counter VALUES ((SELECT max(id) + 1 FROM job), 'job') # INSERT INTO job(id) VALUES (5) # SELECT * FROM counter
+      CREATE TABLE client(id INTEGER PRIMARY KEY, name UNIQUE); INSERT INTO client SELECT min(id), name FROM customer GROUP BY name # UPDATE customer SET name = 'Cole' WHERE id = 2 # SELECT * FROM client
+      CREATE TABLE copy(id INTEGER PRIMARY KEY, code); INSERT INTO copy SELECT rowid, code FROM tag # INSERT INTO tag VALUES ('z', 'third') # SELECT * FROM copy
+      """)
+  void unreferencedComputedKeyEqualsPlainSqlite(String sql, String lateSql, String query) {
+    assertCorrected(sql, lateSql, query, "SELECT 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE job ADD client_id INT REFERENCES client; UPDATE job SET client_id = customer_id",
+        "CREATE TABLE new_job(id INTEGER PRIMARY KEY, client_id INT REFERENCES client); INSERT INTO new_job SELECT id, customer_id FROM job; DROP TABLE job; ALTER TABLE new_job RENAME TO job"
+      })
+  void transformedReferenceNamesLateRow(String referenceSql) {
+    assertCorrected(
+        "CREATE TABLE client(id INTEGER PRIMARY KEY, name); INSERT INTO client SELECT min(id), name FROM customer GROUP BY name; "
+            + referenceSql,
+        "INSERT INTO customer VALUES (9, 'Miller'); INSERT INTO job(id, customer_id) VALUES (5, 9)",
+        "SELECT job.id, name FROM job LEFT JOIN client ON client.id = client_id",
+        "SELECT * FROM client");
+  }
+
   @Test
   void offsetKeysKeepTheirRows() {
     assertCorrected(
