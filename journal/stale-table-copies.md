@@ -20,4 +20,5 @@ None was measured; they differ in what they can prove.
 ## Limits
 
 A table without assigned keys has no such proof, so each missed write over another site's dated write must be repeated.
+The doubt covers all differences of a row, but not the other rows of the same missed transaction.
 The site's own captured write between the copy and the drop is replaced by the copy's value, as in plain SQLite.

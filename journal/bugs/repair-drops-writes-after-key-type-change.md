@@ -8,6 +8,6 @@
 
 **Fix.** The rows are copied and compared if their keys fit the published table. A table that is set aside with rows gives exit code 1.
 
-**Cost.** None.
+**Cost.** The first fix replicated converted keys; see [key-type-change-replicates-duplicates.md](key-type-change-replicates-duplicates.md).
 
 **Tests.** `repair_drops_writes_after_key_type_change.py`, `RepairInferenceTest`.

@@ -355,9 +355,23 @@ public final class AppliedBatches {
 
   /** Returns whether a batch of {@code schemaVersion} or a later one is applied. */
   public boolean hasBatchOfVersion(int schemaVersion) {
-    List<Integer> versions = new ArrayList<>();
-    forEachChain((siteId, chain) -> chain.findVersion(Long.MAX_VALUE).ifPresent(versions::add));
-    return versions.stream().anyMatch(version -> version >= schemaVersion);
+    return !findAuthorsOfVersion(schemaVersion).isEmpty();
+  }
+
+  /** Returns the ids of the sites with an applied batch of {@code schemaVersion} or a later one. */
+  public Set<Integer> findAuthorsOfVersion(int schemaVersion) {
+    Set<Integer> siteIds = new HashSet<>();
+    forEachChain(
+        (siteId, chain) ->
+            chain
+                .findVersion(Long.MAX_VALUE)
+                .ifPresent(
+                    version -> {
+                      if (version >= schemaVersion) {
+                        siteIds.add(siteId);
+                      }
+                    }));
+    return siteIds;
   }
 
   public long getMaxClock(int siteId) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the unsealed edits that a DROP TABLE caused through a foreign key's ON DELETE action. A
@@ -99,21 +100,29 @@ final class DropCascades {
 
   /** Returns the statements that a repair undoes. */
   List<Cascade> findCascades() {
-    return findCascades(/* trustsStoredParents= */ true);
+    return findCascades(null);
+  }
+
+  /**
+   * A child row that {@code otherFile} has too is no uncaptured INSERT, and can refute a cascade.
+   */
+  List<Cascade> findCascades(@Nullable Database otherFile) {
+    return findCascades(/* trustsStoredParents= */ true, otherFile);
   }
 
   /** Without a reference, also returns the statements that only a reference can rule out. */
   List<Cascade> findPossibleCascades() {
-    return findCascades(/* trustsStoredParents= */ false);
+    return findCascades(/* trustsStoredParents= */ false, null);
   }
 
-  private List<Cascade> findCascades(boolean trustsStoredParents) {
+  private List<Cascade> findCascades(boolean trustsStoredParents, @Nullable Database otherFile) {
     return foreignKeys.stream()
         .filter(foreignKey -> inspection.mayBeDropped(foreignKey.parent))
         .flatMap(
             foreignKey ->
                 database
-                    .callInSnapshot(() -> findCascadesOfKey(foreignKey, trustsStoredParents))
+                    .callInSnapshot(
+                        () -> findCascadesOfKey(foreignKey, trustsStoredParents, otherFile))
                     .stream())
         .toList();
   }
@@ -178,9 +187,10 @@ final class DropCascades {
    * Of several statements that left no referring row, each whose rows may have had a parent can be
    * the cascade. If there is none, it is the largest.
    */
-  private List<Cascade> findCascadesOfKey(ForeignKey foreignKey, boolean trustsStoredParents) {
+  private List<Cascade> findCascadesOfKey(
+      ForeignKey foreignKey, boolean trustsStoredParents, @Nullable Database otherFile) {
     List<CascadeCandidate> candidates =
-        new ArrayList<>(findCandidates(foreignKey, trustsStoredParents));
+        new ArrayList<>(findCandidates(foreignKey, trustsStoredParents, otherFile));
     candidates.sort(
         Comparator.comparing((CascadeCandidate candidate) -> candidate.minStartSequence < 0)
             .thenComparingLong(candidate -> candidate.rowCount)
@@ -203,7 +213,7 @@ final class DropCascades {
 
   /** Returns the statements that left no referring row, newest first. */
   private Deque<CascadeCandidate> findCandidates(
-      ForeignKey foreignKey, boolean trustsStoredParents) {
+      ForeignKey foreignKey, boolean trustsStoredParents, @Nullable Database otherFile) {
     ReferringRows rows = new ReferringRows(database, reference, foreignKey, trustsStoredParents);
     CascadeTriggers beforeTriggers = new CascadeTriggers(definitions, foreignKey, false);
     CascadeTriggers afterTriggers = new CascadeTriggers(definitions, foreignKey, true);
@@ -246,7 +256,8 @@ final class DropCascades {
               }
             });
     if (!candidates.isEmpty()) {
-      discardCandidates(candidates, rows.findOldestStart(inspection.isIntact(foreignKey.child)));
+      discardCandidates(
+          candidates, rows.findOldestStart(inspection.isIntact(foreignKey.child), otherFile));
     }
     return candidates;
   }

@@ -177,16 +177,44 @@ final class ExpectedRows implements AutoCloseable {
     }
 
     /**
-     * Returns whether the applied migrations turn the local {@code values}, taken as those of an
-     * earlier schema version, into the expected value of {@code column}.
+     * Returns the times of the reference's writes of {@code column}, and of its INSERT and DELETE
+     * unless the site has them.
      */
-    boolean precedesTransform(Column column, List<Value> values) {
+    List<Timestamp> listReferenceWriteTimes(Column column) {
+      List<Timestamp> times = new ArrayList<>(collectWrites(column, referenceState).values());
+      Optional.ofNullable(referenceState.insertTime()).ifPresent(times::add);
+      Optional.ofNullable(referenceState.deleteTime()).ifPresent(times::add);
+      times.removeIf(
+          time ->
+              time.clock() == 0
+                  || time.equals(datedState.insertTime())
+                  || time.equals(datedState.deleteTime()));
+      return times;
+    }
+
+    /**
+     * Returns whether the applied migrations turn the local {@code values}, taken as those of an
+     * earlier schema version, into the expected value of {@code column}. A version is ruled out if
+     * it lacked a column that the local table had, which is each one except {@code lostColumns}.
+     */
+    boolean precedesTransform(Column column, List<Value> values, List<Column> lostColumns) {
+      List<String> storedNames =
+          table.getCellColumns().stream()
+              .filter(stored -> !lostColumns.contains(stored))
+              .map(Column::name)
+              .toList();
       return table.getColumns().stream()
           .filter(
               source ->
                   source.isDropped() && table.getLineage().dependsOn(column.id(), source.id()))
           .map(source -> source.droppedVersion() - 1)
           .distinct()
+          .filter(
+              version ->
+                  table.getCellColumnsAt(version).stream()
+                      .map(Column::name)
+                      .toList()
+                      .containsAll(storedNames))
           .map(version -> state.withCells(createCellsAt(version, values)))
           .anyMatch(
               row -> deriveValue(table, evaluator, column, row).equals(findCell(column).value()));

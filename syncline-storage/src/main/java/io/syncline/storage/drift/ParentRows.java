@@ -146,7 +146,8 @@ final class ParentRows {
     return queryKey(source, sourceTable, columns, values);
   }
 
-  private static Optional<RowKey> queryKey(
+  /** Returns the key of a row of {@code source} that has {@code values} in {@code columns}. */
+  static Optional<RowKey> queryKey(
       Database source, Table sourceTable, List<Column> columns, List<Value> values) {
     List<Column> keyColumns = sourceTable.getKeyColumns();
     try {

@@ -2,6 +2,7 @@ package io.syncline.storage.drift;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects.TableUse;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Column;
@@ -11,13 +12,14 @@ import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.migration.ReplicaSchema;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The differences between a site and its reference that no sync will remove. */
 final class ReferenceDivergence {
   private final List<TableUse> pendingTableUses;
   private final List<Database> databases;
-  private final boolean hasEditsAbovePin;
+  private final Set<Integer> siteIdsAbovePin;
 
   /** Read on demand, because a salvage repairs files in which that list can be damaged. */
   private @Nullable List<BatchHeader> revokedHeaders;
@@ -30,11 +32,11 @@ final class ReferenceDivergence {
             .toList();
     databases =
         reference.isEmpty() ? List.of() : List.of(site.getDatabase(), reference.getDatabase());
-    hasEditsAbovePin =
-        !reference.isEmpty()
-            && site.getPin().isPresent()
-            && new AppliedBatches(reference.getDatabase())
-                .hasBatchOfVersion(site.getPin().orElseThrow() + 1);
+    siteIdsAbovePin =
+        reference.isEmpty() || site.getPin().isEmpty()
+            ? Set.of()
+            : new AppliedBatches(reference.getDatabase())
+                .findAuthorsOfVersion(site.getPin().orElseThrow() + 1);
   }
 
   /**
@@ -65,8 +67,10 @@ final class ReferenceDivergence {
                     && time.clock() <= header.maxClock());
   }
 
-  /** Returns whether the reference can show a transaction that the site's pin holds back. */
-  boolean hasEditsAbovePin() {
-    return hasEditsAbovePin;
+  /** Returns whether the site's pin can hold back the transaction of the write at {@code time}. */
+  boolean mayBeHeldByPin(Timestamp time) {
+    return Migration.isReservedSiteId(time.siteId())
+        ? !siteIdsAbovePin.isEmpty()
+        : siteIdsAbovePin.contains(time.siteId());
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks, along the outbox, since which sequence each child row of a foreign key has certainly
@@ -108,9 +109,10 @@ final class ReferringRows {
    * Returns the start of the oldest reference that outlasts all writes.
    *
    * @param isChildIntact whether the child table has exactly the rows that the outbox implies
+   * @param otherFile a file of the fleet without drift, or null
    */
-  long findOldestStart(boolean isChildIntact) {
-    long[] minStart = {findOldestStoredStart(isChildIntact)};
+  long findOldestStart(boolean isChildIntact, @Nullable Database otherFile) {
+    long[] minStart = {findOldestStoredStart(isChildIntact, otherFile)};
     Table referenceTable = reference.findTable(child.getId());
     // DROP TABLE deletes some rows of a table that refers to itself without firing its triggers.
     if (!isChildIntact
@@ -132,9 +134,10 @@ final class ReferringRows {
 
   /**
    * Unless {@code isChildIntact}, an uncaptured write can have made a stored row refer to its
-   * parent at any time, so only the values that the reference or the outbox has count.
+   * parent at any time, so only the values that the reference, {@code otherFile} or the outbox has
+   * count.
    */
-  private long findOldestStoredStart(boolean isChildIntact) {
+  private long findOldestStoredStart(boolean isChildIntact, @Nullable Database otherFile) {
     int keySize = child.getKeyColumns().size();
     List<Column> selected =
         Stream.concat(child.getKeyColumns().stream(), columns.stream()).toList();
@@ -161,12 +164,25 @@ final class ReferringRows {
           return ParentRows.NEVER; // The table is a copy from before that write.
         } else if (minStart >= 0) {
           List<Value> mergedValues =
-              isChildIntact ? values.subList(keySize, values.size()) : readMergedValues(key);
+              isChildIntact || (otherFile != null && isSharedRow(otherFile, key, selected, values))
+                  ? values.subList(keySize, values.size())
+                  : readMergedValues(key);
           minStart = Math.min(minStart, findStartSequence(key, mergedValues));
         }
       }
     }
     return minStart;
+  }
+
+  /**
+   * Returns whether {@code otherFile} has the row with these values, and the site has not merged or
+   * sent its DELETE.
+   */
+  private boolean isSharedRow(
+      Database otherFile, RowKey key, List<Column> selected, List<Value> values) {
+    RowState clock = new RowClocks(database).findClock(child, key);
+    return (clock == null || clock.deleteTime() == null)
+        && ParentRows.queryKey(otherFile, child, selected, values).isPresent();
   }
 
   private long findStartSequence(RowKey key, List<Value> mergedValues) {

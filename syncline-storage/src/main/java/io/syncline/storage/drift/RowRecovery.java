@@ -49,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 final class RowRecovery {
   private static final String STALE_COPY_REASON =
       "the table can have been copied before another site's write or a migration was merged";
+  private static final String CONVERTED_KEY_REASON =
+      "a change of the key's type can have given them other keys";
   private static final String PENDING_STATEMENT_REASON =
       "a statement of a migration has replaced their values in the reference";
 
@@ -383,6 +385,10 @@ final class RowRecovery {
       requireDecision(key, STALE_COPY_REASON);
       return false;
     }
+    if (mayHaveConvertedKeys()) {
+      requireDecision(key, CONVERTED_KEY_REASON);
+      return false;
+    }
     List<String> missingNames =
         loss.columns().stream()
             .filter(TableRestoration::needsPlaceholder)
@@ -394,6 +400,17 @@ final class RowRecovery {
       return false;
     }
     return tryRecordEdit(RowState.ofInsert(key, Timestamp.ZERO, createCells(values)));
+  }
+
+  /**
+   * Returns whether a row can be another replicated one, even a deleted one, with a new key. Only a
+   * rowid keeps its value under another affinity, except REAL.
+   */
+  private boolean mayHaveConvertedKeys() {
+    return loss.hasConvertedKey(table)
+        && (!hasRowidKey
+            || suspectedLoss.hasLostRows()
+            || loss.affinitiesByColumn().get(table.getKeyColumns().get(0)) == Affinity.REAL);
   }
 
   /** A repair from the local rows takes them as they are. */
@@ -437,9 +454,7 @@ final class RowRecovery {
       return;
     }
     List<Value> values =
-        table.getCellColumns().stream()
-            .map(column -> requireValue(expected.findCell(column), column))
-            .toList();
+        table.getCellColumns().stream().map(column -> requireValue(expected, column)).toList();
     rows.insertRow(RowState.ofInsert(expected.getKey(), Timestamp.ZERO, createCells(values)));
   }
 
@@ -449,12 +464,19 @@ final class RowRecovery {
     List<Cell> restoredCells = new ArrayList<>();
     List<Cell> editedCells = new ArrayList<>();
     List<Value> finalValues = new ArrayList<>(values);
+    List<CellAction> actions = new ArrayList<>();
+    for (Column column : table.getCellColumns()) {
+      actions.add(
+          isLost.test(column) ? CellAction.RESTORE : examineCell(expected, values, actions.size()));
+    }
+    if (actions.contains(CellAction.RESTORE_ROW)) {
+      actions.replaceAll(action -> action == CellAction.NONE ? action : CellAction.RESTORE);
+    }
     for (int index = 0; index < values.size(); index++) {
       Column column = table.getCellColumns().get(index);
-      CellAction action =
-          isLost.test(column) ? CellAction.RESTORE : examineCell(expected, values, index);
+      CellAction action = actions.get(index);
       if (action == CellAction.RESTORE) {
-        finalValues.set(index, requireValue(expected.findCell(column), column));
+        finalValues.set(index, requireValue(expected, column));
         restoredCells.add(new Cell(column.id(), Timestamp.ZERO, finalValues.get(index)));
       } else if (action == CellAction.RECORD) {
         editedCells.add(new Cell(column.id(), Timestamp.ZERO, values.get(index)));
@@ -495,11 +517,14 @@ final class RowRecovery {
     }
     return switch (cell.relation()) {
       case SAME -> {
-        if (mayBeStaleCopy()
+        if (mayHaveConvertedKeys()) {
+          requireDecision(expected.getKey(), CONVERTED_KEY_REASON);
+          yield CellAction.RESTORE_ROW;
+        } else if (mayBeStaleCopy()
             && (expected.listWriteTimes(column).stream().anyMatch(staleCopyDetector::mayFollowCopy)
-                || expected.precedesTransform(column, values))) {
+                || expected.precedesTransform(column, values, loss.columns()))) {
           requireDecision(expected.getKey(), STALE_COPY_REASON);
-          yield CellAction.RESTORE;
+          yield CellAction.RESTORE_ROW;
         }
         yield CellAction.RECORD;
       }
@@ -554,7 +579,8 @@ final class RowRecovery {
         database, Affinities.convertValue(database, value, affinity), column.affinity());
   }
 
-  private Value requireValue(ExpectedRows.ExpectedCell cell, Column column) {
+  private Value requireValue(ExpectedRows.Row expected, Column column) {
+    ExpectedRows.ExpectedCell cell = expected.findCell(column);
     if (context.reference.isEmpty()) {
       throw new ReferenceNeededException(
           table.getName(), "it lacks the replicated values of " + column.name());
@@ -564,7 +590,8 @@ final class RowRecovery {
               "cannot restore %s.%s: the reference lacks a write that this site had; sync, then repair with a newer reference. If only a revoked depot had that write, first run `syncline quarantine --release` at headquarters",
               table.getName(), column.name()));
     } else if (cell.relation() == ExpectedRows.Relation.LATER
-        && context.divergence.hasEditsAbovePin()) {
+        && expected.listReferenceWriteTimes(column).stream()
+            .anyMatch(context.divergence::mayBeHeldByPin)) {
       throw new SynclineException(
           Text.format(
               "cannot restore %s.%s: the reference has a later write, whose transaction this site's pin can hold back; unpin this site and repair again, or pass a site with the same pin with --reference",
@@ -644,6 +671,8 @@ final class RowRecovery {
   private enum CellAction {
     NONE,
     RESTORE,
+    /** Also restores the row's other edited cells, which the same statement can have written. */
+    RESTORE_ROW,
     RECORD
   }
 }

@@ -16,12 +16,16 @@ public final class WithheldEditFilter {
    * published types. The tables then differ from the outbox, so {@code schema} must belong to a
    * disposable copy. Needs a transaction.
    *
+   * @param target the file that receives the edits. Unless it has drift, its rows are no uncaptured
+   *     INSERTs
    * @return a description of each removed cascade
    */
-  public static List<String> releaseEdits(ReplicaSchema schema) {
+  public static List<String> releaseEdits(ReplicaSchema schema, ReplicaSchema target) {
     OutboxEditor editor = new OutboxEditor(schema.getDatabase(), schema.getCatalog());
     try (ReferenceReplica reference = ReferenceReplica.createEmpty()) {
-      List<DropCascades.Cascade> cascades = new DropCascades(schema, reference).findCascades();
+      List<DropCascades.Cascade> cascades =
+          new DropCascades(schema, reference)
+              .findCascades(target.findDrift().isEmpty() ? target.getDatabase() : null);
       cascades.forEach(
           cascade -> editor.removeWrites(cascade.afterSequence(), cascade.lastSequence()));
       schema.getCatalog().getLiveTables().forEach(editor::convertValues);

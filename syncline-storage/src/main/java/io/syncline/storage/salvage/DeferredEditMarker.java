@@ -125,7 +125,7 @@ public record DeferredEditMarker(
             directory.resolve(database.getFile().getFileName()),
             scratchDirectory.resolve("readable.db"),
             target)) {
-      new OutboxRecovery(copy, report).recoverEdits(null);
+      new OutboxRecovery(copy, target.getSchema(), report).recoverEdits(null);
       Outbox outbox = copy.replica().getOutbox();
       if (Files.exists(getClockCheckFile())) {
         DeferredClockCheck check = DeferredClockCheck.readFile(getClockCheckFile());

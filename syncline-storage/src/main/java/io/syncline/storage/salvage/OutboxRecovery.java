@@ -41,11 +41,13 @@ final class OutboxRecovery {
   private final ReadableCopy copy;
   private final Database database;
   private final ReplicaSchema schema;
+  private final ReplicaSchema targetSchema;
   private final Outbox outbox;
   private final SalvageReport report;
   private final ClearedRanges clearedRanges;
 
-  OutboxRecovery(ReadableCopy copy, SalvageReport report) {
+  OutboxRecovery(ReadableCopy copy, ReplicaSchema targetSchema, SalvageReport report) {
+    this.targetSchema = targetSchema;
     this.copy = copy;
     this.report = report;
     database = copy.getDatabase();
@@ -88,7 +90,7 @@ final class OutboxRecovery {
     database.runInTransaction(() -> clearDeletesOfUnreadableRows(lastSequence));
     if (new SealBlockerDetector(schema).findObstacle().isPresent()) {
       database
-          .callInTransaction(() -> WithheldEditFilter.releaseEdits(schema))
+          .callInTransaction(() -> WithheldEditFilter.releaseEdits(schema, targetSchema))
           .forEach(cascade -> report.addLoss("the unsent edits by which " + cascade));
     }
   }

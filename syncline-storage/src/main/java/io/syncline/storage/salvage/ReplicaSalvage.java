@@ -179,7 +179,8 @@ public final class ReplicaSalvage {
     boolean isOutboxValid =
         report.tryStep(
             UNSENT_EDITS,
-            () -> new OutboxRecovery(copy, report).recoverEdits(target.getDatabase()));
+            () ->
+                new OutboxRecovery(copy, targetSchema, report).recoverEdits(target.getDatabase()));
     // A migration can also change local tables.
     SalvageReport.tryStep(
         () -> {
@@ -215,7 +216,7 @@ public final class ReplicaSalvage {
                         .excludeReplacedFile(
                             copy.getDatabase(),
                             FileWarnings.getCopyStartMillis(copy.getDatabase()))));
-    new OutboxRecovery(copy, report).recoverEdits(null);
+    new OutboxRecovery(copy, targetSchema, report).recoverEdits(null);
     if (copy.replica().getOutbox().isEmpty()
         && !copy.isAnyDamaged("_syncline_sealed")
         && copy.replica()
