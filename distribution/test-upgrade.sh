@@ -56,7 +56,7 @@ publish_transform() {
 }
 
 publish_key_change() {
-  publish_migration "$new" V5__part_key 'CREATE TABLE new_part(code TEXT PRIMARY KEY);
+  publish_migration "$new" V5__part_key "${1:-}"'CREATE TABLE new_part(code TEXT PRIMARY KEY);
     INSERT INTO new_part SELECT code FROM part; DROP TABLE part; ALTER TABLE new_part RENAME TO part'
 }
 
@@ -95,7 +95,7 @@ upgrade_refused_fleet() {
   done
   expect_failure 'upgrade Syncline on late' "$old" sync late
   publish_transform
-  publish_key_change
+  publish_key_change 'PRAGMA syncline_corrections = OFF;' # The laptops have not synced, so the level is still 3.
 }
 
 mkdir migrations

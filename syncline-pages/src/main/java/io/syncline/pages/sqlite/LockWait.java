@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 /** One running wait of this process for a replica's write lock. Any thread can observe it. */
 public final class LockWait implements AutoCloseable {
   private static final long MIN_REPORTED_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final int MAX_LIST_READ_COUNT = 8;
   private static final Set<LockWait> RUNNING_WAITS = ConcurrentHashMap.newKeySet();
 
   /** SQLite's write lock is on this byte of the wal-index. */
@@ -54,8 +55,17 @@ public final class LockWait implements AutoCloseable {
         findHolder(file).orElse("another connection"));
   }
 
-  /** Empty where the system does not list its locks, as Linux does. */
+  /** A read of the system's list skips entries while other processes change their locks. */
   private static Optional<String> findHolder(Path file) {
+    Optional<String> holder = Optional.empty();
+    for (int count = 0; count < MAX_LIST_READ_COUNT && holder.isEmpty(); count++) {
+      holder = readHolder(file);
+    }
+    return holder;
+  }
+
+  /** Empty where the system does not list its locks, as Linux does. */
+  private static Optional<String> readHolder(Path file) {
     try {
       Matcher lock =
           Pattern.compile(
