@@ -52,6 +52,7 @@ final class FaultSearch {
   private static final int CORRECTING_REBOOT_COST = 5;
   private static final int PAUSE_COST = 20;
   private static final int WRONG_START_COST = 100;
+  private static final int FAST_RESUME_COST = 101; // A wrong boot is not dated back to a sleep.
   private static final int WRONG_STEP_COST = 110;
   private static final int LATE_CORRECTION_COST = 120;
   private static final int REGRESSION_COST = 130;
@@ -182,7 +183,7 @@ final class FaultSearch {
       int remainderCost = hasStep && !isWithinSkew(errorMillis) ? WRONG_STEP_COST : 0;
       if (MachineState.canGainInSleep(errorMillis - steppedMillis, start.measureSleep(span.end))) {
         successors.add(
-            createState(state, errorMillis, Cause.FAST_RESUME, WRONG_START_COST + remainderCost));
+            createState(state, errorMillis, Cause.FAST_RESUME, FAST_RESUME_COST + remainderCost));
       } else if (hasStep || index == spans.size() - 1) {
         successors.add(createState(state, errorMillis, Cause.OTHER, OTHER_COST + remainderCost));
       }

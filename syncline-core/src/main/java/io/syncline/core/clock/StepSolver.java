@@ -204,6 +204,11 @@ final class StepSolver {
     assignToMatchingExcess(endErrorMillis);
     assignToMatchingExcess(unassignedMillis);
     assignToSeveralExcesses();
+    for (Span span : spans) {
+      if (span.isInferred) { // StepPairing has already positioned the gain of a sleep.
+        distributeStep(span.gaps, Math.min(unassignedMillis, span.getUnassignedExcessMillis()));
+      }
+    }
 
     backwardSteps.forEach(this::balanceBackwardStep);
     assignToFirstGap(unassignedMillis);
