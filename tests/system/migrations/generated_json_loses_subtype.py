@@ -10,6 +10,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, run_scenario
 from support.large_data import is_late_edit_listed, try_publish_migration
+from support.migrations import wait_for_corrections
 
 
 def transform_generated_json(fleet: Fleet, is_control: bool) -> None:
@@ -22,6 +23,8 @@ def transform_generated_json(fleet: Fleet, is_control: bool) -> None:
     if is_control:
         fleet.sync_all()
     if try_publish_migration(fleet, "UPDATE job SET summary = json_object('tags', tags);"):
+        fleet.sync_device("a")
+        wait_for_corrections(fleet, "a")
         fleet.sync_all()
         if not is_late_edit_listed(fleet):
             fleet.check_all_devices("SELECT summary FROM job WHERE id = 2", [('{"tags":[3,4]}',)])
