@@ -23,6 +23,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Enforcing indexes](enforcing-indexes.md) | How can SQLite enforce UNIQUE in a table that holds merged duplicates? |
 | [Skipped AFTER triggers](skipped-after-triggers.md) | How is a write dated and counted whose end record is missing? |
 | [Clock anchors and time authorities](clock-anchors-and-authorities.md) | Which clock errors are known, and whose time do depots trust? |
+| [Clock readings that fit two histories](clock-proofs.md) | Which misdated edits can no design avoid? |
 | [Evidence beyond the uptime](clock-evidence.md) | What must a site record to tell a step from a pause, a sleep or slewing? |
 | [Restamping](restamping.md) | How are edits dated that were made under a wrong clock? |
 | [Seal speed](seal-speed.md) | How are edits sealed outside the write lock? |

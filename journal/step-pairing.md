@@ -26,7 +26,7 @@ Each pair leaves the same readings. The [limits](../docs/clocks.md#limits) give 
 | Readings | Histories | Why this outcome |
 |---|---|---|
 | Sleep, edit, sleep, step back | The first or the second resume was fast | Taking the second would let a fast edit win, as for a laptop that finds a time service a day late |
-| Sleep, step forward, edit, reboot | A slow resume was corrected, or the step was wrong | A time service steps soon after a resume. If anchors show 30 minutes of running before the step, it is wrong |
+| Sleep, step forward, edit, reboot | A slow resume was corrected, or the step was wrong | The step is wrong [unless a time service has confirmed it](bugs/step-after-sleep-keeps-advantage.md) |
 | Refusal, reboot, edit, reboot | The first or the second reboot corrected the clock | The edit gets its earlier time |
 
 ## Not done

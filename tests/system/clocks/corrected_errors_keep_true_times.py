@@ -60,6 +60,8 @@ def run_histories(fleet: Fleet, is_control: bool) -> None:
     clocks.advance_time(5 * MINUTE_S)
     for site in FAULTS_BY_SITE:
         clocks.set_clock_error(site, 0)
+    # Without this report, the readings equal those of step_after_sleep_keeps_advantage.py.
+    clocks.report_synchronized_time("slowresume")
     clocks.advance_time(HOUR_S)
     write_edits(2)
     clocks.advance_time(12 * HOUR_S)

@@ -23,6 +23,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/timex.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -64,6 +65,14 @@ int gettimeofday(struct timeval *result, void *time_zone) {
   result->tv_sec = now.tv_sec;
   result->tv_usec = now.tv_nsec / 1000;
   return 0;
+}
+
+/* Reports only the maximum error, by the file that the substitute for timedatectl tests too. */
+int adjtimex(struct timex *result) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s.synchronized.%d", getenv("CLOCK_FILE"), machine_index);
+  result->maxerror = access(path, F_OK) == 0 ? 0 : 16000000;
+  return result->maxerror == 0 ? TIME_OK : TIME_ERROR;
 }
 
 /* The kernel compares the absolute deadline with the unshifted clock. */

@@ -23,6 +23,7 @@ import io.syncline.storage.migration.ResidualBlocks;
 import io.syncline.storage.migration.StagedEdits;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.RestampingUpgrade;
+import io.syncline.storage.outbox.SynchronizationUpgrade;
 import io.syncline.storage.report.StateViews;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.FeatureLevelStore;
@@ -50,7 +51,10 @@ final class ReplicaUpgrade {
 
   /** The steps from version 4 to version 5, in their order. */
   private static final List<UpgradeStep> VERSION_5_STEPS =
-      List.of(MaskedWrites::createTable, DroppedValues::createNoticeTable);
+      List.of(
+          MaskedWrites::createTable,
+          DroppedValues::createNoticeTable,
+          new SynchronizationUpgrade());
 
   private ReplicaUpgrade() {}
 

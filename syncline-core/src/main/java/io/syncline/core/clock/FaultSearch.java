@@ -48,19 +48,16 @@ final class FaultSearch {
   }
 
   // Two faults cost more than any one. Among single faults, a step is rather a correction than the
-  // start of an error, unless it comes long after the sleep and would give edits an advantage.
+  // start of an error, unless that leaves edits an advantage and no time service has confirmed it.
   private static final int CORRECTING_REBOOT_COST = 5;
   private static final int PAUSE_COST = 20;
   private static final int WRONG_START_COST = 100;
   private static final int FAST_RESUME_COST = 101; // A wrong boot is not dated back to a sleep.
   private static final int WRONG_STEP_COST = 110;
-  private static final int LATE_CORRECTION_COST = 120;
+  private static final int UNCONFIRMED_CORRECTION_COST = 120;
   private static final int REGRESSION_COST = 130;
   private static final int CORRECTING_RESUME_COST = 140;
   private static final int OTHER_COST = 150;
-
-  /** A time service corrects a clock within this running time after a resume. */
-  private static final long MAX_CORRECTION_DELAY_MILLIS = 30 * 60_000;
 
   private static final int MAX_STATE_COUNT = 16;
 
@@ -96,19 +93,17 @@ final class FaultSearch {
             .toArray();
     List<State> states = List.of(new State(check.getErrorMillis(), Cause.NONE, 0, 0, null));
     int nextStepIndex = 0;
-    long awakeMillis =
-        -1; // The lower bound since the last sleep, or -1 if a step or boot is later.
+    boolean isAfterSleep = false; // Whether no step or boot has followed the last sleep.
     for (int index = 0; index < spans.size(); index++) {
       Span span = spans.get(index);
       ClockEvent start = index == 0 ? check : spans.get(index - 1).end;
       boolean hasStep = !isWithinSkew(span.netStepMillis);
       nextStepIndex += hasStep ? 1 : 0;
-      boolean hasSlept = span.isMeasured && start.hasSleptUntil(span.end);
-      awakeMillis = hasSlept ? 0 : awakeMillis;
+      isAfterSleep |= span.isMeasured && start.hasSleptUntil(span.end);
       long[] proposedMillis = proposeErrors(index, stepIndexes, nextStepIndex);
       Map<Long, State> successors = new HashMap<>();
       for (State state : states) {
-        for (State next : listSuccessors(state, start, index, proposedMillis, awakeMillis)) {
+        for (State next : listSuccessors(state, start, index, proposedMillis, isAfterSleep)) {
           if (index < spans.size() - 1
               || !span.end.isCheck()
               || isWithinSkew(next.errorMillis - span.end.getErrorMillis())) {
@@ -120,11 +115,7 @@ final class FaultSearch {
         }
       }
       states = successors.values().stream().sorted(CHEAPEST_FIRST).limit(MAX_STATE_COUNT).toList();
-      if (hasStep || !span.isMeasured) {
-        awakeMillis = -1;
-      } else if (!hasSlept && awakeMillis >= 0) {
-        awakeMillis += Math.max(0, span.getWallMillis());
-      }
+      isAfterSleep &= !hasStep && span.isMeasured;
     }
     List<State> path = new ArrayList<>();
     for (State state = states.get(0); state != null; state = state.previous) {
@@ -149,7 +140,7 @@ final class FaultSearch {
   }
 
   private List<State> listSuccessors(
-      State state, ClockEvent start, int index, long[] proposedMillis, long awakeMillis) {
+      State state, ClockEvent start, int index, long[] proposedMillis, boolean isAfterSleep) {
     Span span = spans.get(index);
     long steppedMillis = state.errorMillis + span.netStepMillis;
     List<State> successors = new ArrayList<>();
@@ -165,9 +156,9 @@ final class FaultSearch {
     successors.add(
         createState(state, steppedMillis, Cause.NONE, isWithinSkew(steppedMillis) ? 0 : stepCost));
     boolean isVirtual = !span.end.machine().isPhysical();
-    if (span.netStepMillis > MAX_SKEW_MILLIS && state.isRight() && awakeMillis >= 0) {
+    if (span.netStepMillis > MAX_SKEW_MILLIS && state.isRight() && isAfterSleep) {
       int cost =
-          awakeMillis <= MAX_CORRECTION_DELAY_MILLIS ? WRONG_START_COST : LATE_CORRECTION_COST;
+          span.end.machine().isSynchronized() ? WRONG_START_COST : UNCONFIRMED_CORRECTION_COST;
       successors.add(
           createState(state, state.errorMillis, Cause.SLOW_RESUME, isVirtual ? PAUSE_COST : cost));
     } else if (span.netStepMillis > MAX_SKEW_MILLIS && isVirtual) {

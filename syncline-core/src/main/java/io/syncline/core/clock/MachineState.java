@@ -8,15 +8,21 @@ import java.util.OptionalLong;
  *
  * @param slewMillis empty unless a clock error had been seen, because it is slow to read
  * @param isPhysical likewise false unless a clock error had been seen
+ * @param isSynchronized whether a time service has confirmed the last step; likewise
  */
-public record MachineState(long sleepMillis, OptionalLong slewMillis, boolean isPhysical) {
-  public static final MachineState UNKNOWN = new MachineState(0, OptionalLong.empty(), false);
+public record MachineState(
+    long sleepMillis, OptionalLong slewMillis, boolean isPhysical, boolean isSynchronized) {
+  public static final MachineState UNKNOWN =
+      new MachineState(0, OptionalLong.empty(), false, false);
 
   public static MachineState read(Clock clock, boolean hasSeenError) {
     return hasSeenError
         ? new MachineState(
-            clock.getSleepMillis(), clock.measureSlewMillis(), clock.isPhysicalMachine())
-        : new MachineState(clock.getSleepMillis(), OptionalLong.empty(), false);
+            clock.getSleepMillis(),
+            clock.measureSlewMillis(),
+            clock.isPhysicalMachine(),
+            clock.isLastStepSynchronized())
+        : new MachineState(clock.getSleepMillis(), OptionalLong.empty(), false, false);
   }
 
   /**

@@ -46,6 +46,14 @@ public interface Clock {
   }
 
   /**
+   * Returns whether a time service has confirmed the wall time since its last step. Unlike {@link
+   * #isSynchronized}, the result is never cached. The first call loads a native library.
+   */
+  default boolean isLastStepSynchronized() {
+    return false;
+  }
+
+  /**
    * Returns whether the operating system reports that it runs in no virtual machine, so that the
    * uptime never pauses. The first call runs a program.
    */

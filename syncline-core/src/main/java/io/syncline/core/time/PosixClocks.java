@@ -6,11 +6,17 @@ import com.sun.jna.NativeLibrary;
 import com.sun.jna.NativeLong;
 import java.util.OptionalLong;
 
-/** The clocks of {@code clock_gettime} that Java 17 cannot read, on Linux and macOS. */
+/** The state of the clocks that Java 17 cannot read, on Linux and macOS. */
 final class PosixClocks {
   static final int LINUX_MONOTONIC_ID = 1;
   static final int MAC_MONOTONIC_ID = 6;
   private static final int MONOTONIC_RAW_ID = 4;
+
+  /** At least the size of {@code struct timex}, whose fourth word is {@code maxerror}. */
+  private static final long TIMEX_BYTE_COUNT = 256;
+
+  /** Linux sets {@code maxerror} to this value at each step, and only a time service lowers it. */
+  private static final long UNSYNCHRONIZED_ERROR_MICROS = 16_000_000;
 
   private PosixClocks() {}
 
@@ -26,6 +32,17 @@ final class PosixClocks {
           readMillis(function, monotonicId) - readMillis(function, MONOTONIC_RAW_ID));
     } catch (LinkageError | RuntimeException e) {
       return OptionalLong.empty();
+    }
+  }
+
+  /** Reads {@code adjtimex}. False if the call fails, or the native library cannot be loaded. */
+  static boolean isLinuxClockSynchronized() {
+    try (Memory timex = new Memory(TIMEX_BYTE_COUNT)) {
+      timex.clear(); // With modes=0 the call changes nothing.
+      return NativeLibrary.getProcess().getFunction("adjtimex").invokeInt(new Object[] {timex}) >= 0
+          && timex.getNativeLong(3L * NativeLong.SIZE).longValue() < UNSYNCHRONIZED_ERROR_MICROS;
+    } catch (LinkageError | RuntimeException e) {
+      return false;
     }
   }
 

@@ -78,6 +78,11 @@ final class SystemClock implements Clock {
   }
 
   @Override
+  public boolean isLastStepSynchronized() {
+    return !IS_WINDOWS && !IS_MAC && PosixClocks.isLinuxClockSynchronized();
+  }
+
+  @Override
   public boolean isPhysicalMachine() {
     Boolean result = isPhysical;
     if (result == null) {

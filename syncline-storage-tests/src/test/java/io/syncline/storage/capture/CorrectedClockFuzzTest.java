@@ -204,7 +204,11 @@ class CorrectedClockFuzzTest extends RestampingTestBase {
       }
     }
     clock.advanceTime(MINUTE);
-    clock.setError(0);
+    if (fault == Fault.RESUME && errorMillis < 0) {
+      clock.synchronizeClock(); // Any other forward step after a sleep can be a wrong one.
+    } else {
+      clock.setError(0);
+    }
     if (fault == Fault.BOOT && !isAnchored) {
       markAmbiguousEdits(); // It reads like a boot with the right time.
     } else if (fault == Fault.BOOT && errorMillis < 0 && !clock.isPhysicalMachine()) {

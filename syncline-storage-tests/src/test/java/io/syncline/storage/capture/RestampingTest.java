@@ -10,6 +10,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.Restamping;
 import io.syncline.storage.outbox.RestampingUpgrade;
+import io.syncline.storage.outbox.SynchronizationUpgrade;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -481,6 +482,7 @@ class RestampingTest extends RestampingTestBase {
             outbox.getLastSequence()));
     Outbox.upgradeClockTables(site.database);
     new RestampingUpgrade().upgradeDatabase(site.database);
+    new SynchronizationUpgrade().upgradeDatabase(site.database);
     clock.advanceTime(DAY);
     clock.setError(0);
 

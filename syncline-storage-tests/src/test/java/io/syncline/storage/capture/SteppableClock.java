@@ -17,6 +17,7 @@ final class SteppableClock implements Clock {
   private boolean hasUptime;
   private boolean hasRawClock;
   private boolean isPhysical;
+  private boolean isSynchronized;
 
   /** Models a platform that measures slewing. */
   void enableRawClock() {
@@ -55,10 +56,18 @@ final class SteppableClock implements Clock {
     monotonicMillis = 0;
     sleepMillis = 0;
     slewMillis = 0;
+    isSynchronized = false;
   }
 
   void setError(long millis) {
     errorMillis = millis;
+    isSynchronized = false;
+  }
+
+  /** Steps to the true time, as a time service does. */
+  void synchronizeClock() {
+    errorMillis = 0;
+    isSynchronized = true;
   }
 
   /** Changes the wall clock and the monotonic time equally. */
@@ -94,6 +103,11 @@ final class SteppableClock implements Clock {
   @Override
   public OptionalLong measureSlewMillis() {
     return hasRawClock ? OptionalLong.of(slewMillis) : OptionalLong.empty();
+  }
+
+  @Override
+  public boolean isLastStepSynchronized() {
+    return isSynchronized;
   }
 
   @Override

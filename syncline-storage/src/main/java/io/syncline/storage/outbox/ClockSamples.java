@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class ClockSamples {
   private static final String SELECT_SQL =
       "SELECT sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis, sleep_millis,"
-          + " slew_millis, is_physical FROM _syncline_clock_event ";
+          + " slew_millis, is_physical, is_synchronized FROM _syncline_clock_event ";
   private static final String CREATE_EVENT_TABLE_SQL =
       """
       CREATE TABLE _syncline_clock_event(
@@ -390,7 +390,8 @@ final class ClockSamples {
         new MachineState(
             row.getLong(6),
             row.isNull(7) ? OptionalLong.empty() : OptionalLong.of(row.getLong(7)),
-            row.getBoolean(8)));
+            row.getBoolean(8),
+            row.getBoolean(9)));
   }
 
   private void insertEvent(ClockEvent event) {
@@ -398,8 +399,9 @@ final class ClockSamples {
     database.execute(
         """
         INSERT INTO _syncline_clock_event(
-          sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis, sleep_millis, slew_millis, is_physical)
-        VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?)""",
+          sequence, kind, wall_millis, origin_id, uptime_millis, offset_millis,
+          sleep_millis, slew_millis, is_physical, is_synchronized)
+        VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?)""",
         event.sequence(),
         event.kind().name(),
         event.sample().wallMillis(),
@@ -408,7 +410,8 @@ final class ClockSamples {
         event.offsetMillis(),
         machine.sleepMillis(),
         machine.slewMillis().isPresent() ? machine.slewMillis().getAsLong() : null,
-        machine.isPhysical() ? 1 : 0);
+        machine.isPhysical() ? 1 : 0,
+        machine.isSynchronized() ? 1 : 0);
     lastReading = createReading(event.sequence(), event.sample());
     lastEventId = getLastEventId();
   }

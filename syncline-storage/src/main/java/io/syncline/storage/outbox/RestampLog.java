@@ -21,6 +21,7 @@ final class RestampLog {
   static void createTable(Database database) {
     createVersion3Table(database);
     new RestampingUpgrade().upgradeDatabase(database);
+    new SynchronizationUpgrade().upgradeDatabase(database);
   }
 
   static void createVersion3Table(Database database) {

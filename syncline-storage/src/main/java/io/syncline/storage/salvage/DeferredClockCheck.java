@@ -25,6 +25,9 @@ import java.util.OptionalLong;
 public record DeferredClockCheck(List<ClockEvent> events, FleetStep fleetStep) {
   public static final String FILE_NAME = "clock-check";
 
+  private static final int PHYSICAL_FLAG = 1;
+  private static final int SYNCHRONIZED_FLAG = 2;
+
   public void writeContent(OutputStream stream) throws IOException {
     DataOutputStream output = new DataOutputStream(stream);
     output.writeLong(fleetStep.stepMillis());
@@ -41,7 +44,9 @@ public record DeferredClockCheck(List<ClockEvent> events, FleetStep fleetStep) {
       if (event.machine().slewMillis().isPresent()) {
         output.writeLong(event.machine().slewMillis().getAsLong());
       }
-      output.writeBoolean(event.machine().isPhysical());
+      output.writeByte(
+          (event.machine().isPhysical() ? PHYSICAL_FLAG : 0)
+              | (event.machine().isSynchronized() ? SYNCHRONIZED_FLAG : 0));
     }
     output.flush();
   }
@@ -58,10 +63,7 @@ public record DeferredClockCheck(List<ClockEvent> events, FleetStep fleetStep) {
                 ClockEvent.Kind.valueOf(input.readUTF()),
                 new ClockSample(input.readLong(), new Uptime(input.readLong(), input.readLong())),
                 input.readLong(),
-                new MachineState(
-                    input.readLong(),
-                    input.readBoolean() ? OptionalLong.of(input.readLong()) : OptionalLong.empty(),
-                    input.readBoolean())));
+                readMachineState(input)));
       }
       return new DeferredClockCheck(events, fleetStep);
     } catch (IOException | IllegalArgumentException e) {
@@ -69,5 +71,14 @@ public record DeferredClockCheck(List<ClockEvent> events, FleetStep fleetStep) {
           file + " is damaged; delete it to send the edits with the replaced file's clock readings",
           e);
     }
+  }
+
+  private static MachineState readMachineState(DataInputStream input) throws IOException {
+    long sleepMillis = input.readLong();
+    OptionalLong slewMillis =
+        input.readBoolean() ? OptionalLong.of(input.readLong()) : OptionalLong.empty();
+    int flags = input.readByte();
+    return new MachineState(
+        sleepMillis, slewMillis, (flags & PHYSICAL_FLAG) != 0, (flags & SYNCHRONIZED_FLAG) != 0);
   }
 }

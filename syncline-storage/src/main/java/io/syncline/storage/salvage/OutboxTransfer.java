@@ -16,7 +16,7 @@ import java.util.Optional;
  */
 final class OutboxTransfer {
   static final String EVENT_COLUMNS =
-      "kind, wall_millis, origin_id, uptime_millis, offset_millis, depot_wall_millis, depot_origin_id, depot_uptime_millis, sleep_millis, slew_millis, is_physical";
+      "kind, wall_millis, origin_id, uptime_millis, offset_millis, depot_wall_millis, depot_origin_id, depot_uptime_millis, sleep_millis, slew_millis, is_physical, is_synchronized";
   static final String RECORD_COLUMNS =
       "operation, " + OutboxSql.listSlots(OutboxRecordKind.SLOT_COUNT);
 

@@ -1,0 +1,20 @@
+package io.syncline.storage.outbox;
+
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.sqlite.UpgradeStep;
+
+/** Adds to each clock event whether a time service had confirmed the clock's last step. */
+public final class SynchronizationUpgrade implements UpgradeStep {
+  @Override
+  public void upgradeDatabase(Database database) {
+    RestampingUpgrade.addMissingColumn(database, "_syncline_clock_event", "is_synchronized", "");
+  }
+
+  /** The receiver of a snapshot does not use the sender's clock events. */
+  @Override
+  public void downgradeSnapshot(Database snapshot) {
+    snapshot.executeScript("DROP TABLE _syncline_clock_event");
+    ClockSamples.createVersion3EventTable(snapshot);
+    new RestampingUpgrade().upgradeDatabase(snapshot);
+  }
+}
