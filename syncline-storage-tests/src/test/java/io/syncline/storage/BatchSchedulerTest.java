@@ -21,6 +21,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.Quarantine;
@@ -31,6 +32,8 @@ import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.conflict.ReplacedTimeAnnotator;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.migration.DropArchive;
+import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.nio.file.Path;
@@ -42,6 +45,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -253,6 +257,44 @@ class BatchSchedulerTest {
       pullStreams(reader, 0);
       assertConverged(reader);
       assertThat(reader.getQuarantine().listGroups()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE job DROP state | '' | 0",
+        "DROP TABLE job | '' | 0",
+        "ALTER TABLE job DROP insert_id | '' | 1",
+        "ALTER TABLE job DROP label | ALTER TABLE job RENAME state TO label | 0",
+        "ALTER TABLE job DROP label | ALTER TABLE job ADD label; UPDATE job SET label = state + 1; ALTER TABLE job DROP state | 0"
+      })
+  void archivesDroppedValueOfLostRow(String dropSql, String earlierSql, int expectedListedCount) {
+    Replica inserter = fleet.joinFrom(source);
+    insertJob(inserter, 1, 0);
+    updateJobs(fleet.joinFrom(source), "TRUE", 1);
+    pullStreams(headquarters, 1);
+    new AwaitedWrites(headquarters.getDatabase())
+        .skipLostWrites(fleet.getEpochMillis() + 11 * 60_000);
+    headquarters.replayBatches();
+
+    Stream.of(earlierSql, dropSql).filter(sql -> !sql.isEmpty()).forEach(fleet::publishMigration);
+    fleet.applyMigrations(headquarters);
+
+    assertThat(headquarters.getQuarantine().listGroups()).hasSize(expectedListedCount);
+    assertThat(headquarters.getQuarantine().listHeldEdits(0, 10)).hasSize(expectedListedCount);
+    ReplicaSchema schema = headquarters.getSchema();
+    Path file =
+        new DropArchive(schema).getFile(schema.findMigration(schema.getVersion()).orElseThrow());
+    try (Database archive = Database.createWithRollbackJournal(file)) {
+      assertThat(
+              archive.queryLong("SELECT 1 FROM sqlite_schema WHERE name = 'syncline_late_value'")
+                      == 0
+                  ? List.of()
+                  : archive.queryList(
+                      "SELECT value FROM syncline_late_value", row -> row.getInt(0)))
+          .isEqualTo(expectedListedCount == 0 ? List.of(1) : List.of());
     }
   }
 

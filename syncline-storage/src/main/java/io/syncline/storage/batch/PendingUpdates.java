@@ -201,6 +201,48 @@ public final class PendingUpdates {
         offset);
   }
 
+  /** Passes the clock of each absent row of {@code table} that has an indexed update. */
+  public static void forEachRow(Database database, Table table, Consumer<RowState> consumer) {
+    RowClocks clocks = new RowClocks(database);
+    database.forEachRow(
+        "SELECT DISTINCT row_key FROM " + TABLE + " WHERE table_id = ?",
+        row -> {
+          RowState clock = clocks.findClock(table, RowKey.fromBytes(row.getBytes(0)));
+          if (clock != null && !clock.isVisible()) {
+            consumer.accept(clock);
+          }
+        },
+        table.getId());
+  }
+
+  /** Removes the entries of the updates whose columns {@code catalog} has all dropped. */
+  public static void removeDroppedEntries(Database database, Catalog catalog) {
+    record Entry(Table table, RowKey key, Timestamp time) {}
+    RowClocks clocks = new RowClocks(database);
+    List<Entry> entries =
+        database.queryList(
+            "SELECT table_id, row_key, clock, site_id FROM " + TABLE,
+            row ->
+                new Entry(
+                    catalog.getTable(row.getInt(0)),
+                    RowKey.fromBytes(row.getBytes(1)),
+                    new Timestamp(row.getLong(2), row.getInt(3))));
+    for (Entry entry : entries) {
+      RowState clock = entry.table.isDropped() ? null : clocks.findClock(entry.table, entry.key);
+      if (clock == null
+          || clock.cells().stream()
+              .filter(cell -> entry.table.getLineage().isContinued(cell.columnId()))
+              .noneMatch(cell -> cell.timestamp().equals(entry.time))) {
+        database.execute(
+            "DELETE FROM " + TABLE + " WHERE (table_id, row_key, clock, site_id) = (?, ?, ?, ?)",
+            entry.table.getId(),
+            entry.key.getBytes(),
+            entry.time.clock(),
+            entry.time.siteId());
+      }
+    }
+  }
+
   /** Removes the unlisted entries of updates made before {@code beforeMillis}. */
   static void purgeEntries(Database database, long beforeMillis) {
     // The conflict that lists an own update expires, but a revoked depot's INSERT stays releasable.

@@ -19,6 +19,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.pages.sqlite.Statement;
 import io.syncline.storage.batch.LateEditQueue;
+import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.schema.ApplicationStubs;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -94,23 +96,39 @@ public final class DropArchive {
     if (!drops.isEmpty() || !deletions.isEmpty() || !localTables.isEmpty()) {
       writeDurably(
           migration,
-          archive ->
-              new ArchiveRewrite(archive)
-                  .writeTables(
-                      choosePreference(migration),
-                      () -> {
-                        localTables.forEach(name -> copyLocalTable(name, archive));
-                        for (DroppedData drop : drops) {
-                          boolean deletesRows =
-                              deletions.removeIf(batch -> batch.tableId() == drop.table().getId());
-                          copyColumns(
-                              drop.table(),
-                              deletesRows ? drop.table().getLiveColumns() : drop.columns(),
-                              archive);
-                        }
-                        deletions.forEach(batch -> copyDeletedRows(migration, batch, archive));
-                      }));
+          archive -> {
+            drops.forEach(drop -> addPendingValues(drop, archive));
+            new ArchiveRewrite(archive)
+                .writeTables(
+                    choosePreference(migration),
+                    () -> {
+                      localTables.forEach(name -> copyLocalTable(name, archive));
+                      for (DroppedData drop : drops) {
+                        boolean deletesRows =
+                            deletions.removeIf(batch -> batch.tableId() == drop.table().getId());
+                        copyColumns(
+                            drop.table(),
+                            deletesRows ? drop.table().getLiveColumns() : drop.columns(),
+                            archive);
+                      }
+                      deletions.forEach(batch -> copyDeletedRows(migration, batch, archive));
+                    });
+          });
     }
+  }
+
+  /** The merged updates of a row whose INSERT is missing are only in that row's clock. */
+  private void addPendingValues(DroppedData drop, Database archive) {
+    Table table = drop.table();
+    IntPredicate isDropped =
+        columnId ->
+            drop.columns().stream()
+                .anyMatch(
+                    column ->
+                        column.id() == columnId
+                            || table.getLineage().dependsOn(column.id(), columnId));
+    PendingUpdates.forEachRow(
+        schema.getDatabase(), table, row -> addLateValues(table, row, isDropped, archive));
   }
 
   private ArchiveRewrite.Preference choosePreference(Migration migration) {
@@ -176,15 +194,17 @@ public final class DropArchive {
           migration,
           archive ->
               rows.accept(
-                  row ->
-                      addLateValues(
-                          migration.getCatalog().getTable(row.tableId()), row.state(), archive)));
+                  row -> {
+                    Table table = migration.getCatalog().getTable(row.tableId());
+                    addLateValues(table, row.state(), table::isConsumed, archive);
+                  }));
     }
   }
 
-  private static void addLateValues(Table table, RowState row, Database archive) {
+  private static void addLateValues(
+      Table table, RowState row, IntPredicate isArchivedColumn, Database archive) {
     for (Cell cell : row.cells()) {
-      if (table.isConsumed(cell.columnId())) {
+      if (isArchivedColumn.test(cell.columnId())) {
         archive.execute(
             "CREATE TABLE IF NOT EXISTS syncline_late_value(table_name, row_key, column_name, value, site_id, clock, PRIMARY KEY(table_name, row_key, column_name, site_id, clock))");
         archive.execute(

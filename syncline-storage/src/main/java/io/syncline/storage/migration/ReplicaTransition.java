@@ -10,6 +10,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.batch.MissedEditStore;
+import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.capture.UniqueEnforcement;
 import io.syncline.storage.migration.step.StepRunner;
 import io.syncline.storage.outbox.Outbox;
@@ -62,6 +63,9 @@ final class ReplicaTransition {
         this::recordFailure);
     prepared.ifPresent(tables -> tables.finishSteps(migration, this::recordFailure));
     missedEdits.checkSealedBatches(migration);
+    if (!DroppedData.findAll(previous, migration.getCatalog()).isEmpty()) {
+      PendingUpdates.removeDroppedEntries(database, migration.getCatalog());
+    }
     new StagedEdits(database)
         .applyEdits(
             migration,
