@@ -158,6 +158,60 @@ class BatchSchedulerTest {
     assertThat(readInsertIds(reader, "state = 'done'")).isEqualTo(Map.of(1, 1));
   }
 
+  /** The reader's row is the second with its key, so each UPDATE names a DELETE. */
+  @ParameterizedTest
+  @CsvSource({"SQL, false", "PAGE, false", "SQL, true", "PAGE, true"})
+  void appliesUpdateOfARowWhoseReplaceIsInTransit(WriterMode mode, boolean isClockCollected) {
+    fleet.commitBatch(source, "INSERT INTO job VALUES (1, 0, 'new')");
+    fleet.commitBatch(source, "DELETE FROM job; INSERT INTO job VALUES (1, 1, 'new')");
+    Replica reader = fleet.joinFrom(source).setWriterMode(mode);
+    if (isClockCollected) {
+      collectClocks(reader);
+    }
+    fleet.commitBatch(source, "REPLACE INTO job VALUES (1, 2, 'new')");
+
+    ReplicaFixture.mergeBatches(reader, updateAsNewSite(source, FeatureLevel.LEVEL_5));
+
+    assertThat(readLedger(reader)).containsExactly(1);
+    assertThat(readInsertIds(reader, "state = 'done'")).isEqualTo(Map.of(1, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SQL, false, LEVEL_4",
+    "PAGE, false, LEVEL_5",
+    "SQL, true, LEVEL_5",
+    "PAGE, true, LEVEL_5"
+  })
+  void holdsUpdateOfAReinsertedRowWhoseDeleteIsInTransit(
+      WriterMode mode, boolean isInsertHeld, FeatureLevel level) {
+    fleet.commitBatch(source, "INSERT INTO job VALUES (1, 1, 'new')");
+    Replica reader = fleet.joinFrom(source).setWriterMode(mode);
+    Batch delete = fleet.commitBatch(source, "DELETE FROM job");
+    Replica inserter = fleet.joinFrom(source);
+    Batch predecessor = fleet.commitBatch(inserter, "INSERT INTO job VALUES (2, 3, 'new')");
+    Batch insert = fleet.commitBatch(inserter, "INSERT INTO job VALUES (1, 2, 'new')");
+    Batch update = updateAsNewSite(inserter, level);
+
+    for (Batch batch :
+        isInsertHeld
+            ? List.of(insert, update, delete, predecessor)
+            : List.of(update, predecessor, delete, insert)) {
+      assertThat(readLedger(reader)).isEmpty();
+      ReplicaFixture.mergeBatches(reader, batch);
+      reader.replayBatches();
+    }
+    assertThat(readLedger(reader)).containsExactly(1);
+    assertThat(readInsertIds(reader, "state = 'done'")).isEqualTo(Map.of(1, 2));
+  }
+
+  private Batch updateAsNewSite(Replica origin, FeatureLevel level) {
+    Replica updater = fleet.joinFrom(origin);
+    FeatureLevelStore.writeLevel(updater.getDatabase(), level);
+    return fleet.commitBatch(
+        updater, "UPDATE job SET state = 'done' WHERE id = 1; INSERT INTO ledger VALUES (1)");
+  }
+
   @ParameterizedTest
   @EnumSource(WriterMode.class)
   void commitsLateBatchWithTheUpdateAndTheReleaseThatNeedIt(WriterMode mode) {

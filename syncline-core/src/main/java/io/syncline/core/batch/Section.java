@@ -36,8 +36,9 @@ import java.util.function.Consumer;
  *
  * <p>An omitted time equals the previous one. A row's replaced time starts as {@link
  * ReplacedTime#NO_ROW} if it has an INSERT, and otherwise as the last one with site id 0. An UPDATE
- * can have the time of its row's INSERT there, or the horizon that this time precedes. Format
- * version 1 has neither REPLACED_TIMES nor the {@code hasReplacedTime} bits.
+ * can have the time of its row's INSERT there, or the horizon that this time precedes. From feature
+ * level 5 on, {@link #SEEN_DELETE_MARKER} and the time of the row's latest DELETE can precede that
+ * of the INSERT. Format version 1 has neither REPLACED_TIMES nor the {@code hasReplacedTime} bits.
  */
 public final class Section {
   static final int KEY_LENGTHS = 0;
@@ -53,6 +54,9 @@ public final class Section {
 
   /** Bounds the heap that prefix-compressed keys can expand to. */
   static final int MAX_SHARED_KEY_BYTES = 63;
+
+  /** No {@link ReplacedTime} has this code. */
+  static final Timestamp SEEN_DELETE_MARKER = new Timestamp(0, 3);
 
   private static final ChunkLayout[] LAYOUTS = ChunkLayout.values();
 
@@ -88,7 +92,7 @@ public final class Section {
 
   /** Decodes the rows lazily, in ascending key order. */
   public Iterator<RowState> readRows() {
-    return new RowReader(/* keepsSeenInserts= */ false);
+    return new RowReader(/* keepsSeenInserts= */ false, /* keepsSeenDeletes= */ false);
   }
 
   public void forEachRow(Consumer<RowState> consumer) {
@@ -100,7 +104,15 @@ public final class Section {
    * that its author saw. It must not enter a row clock.
    */
   public Iterator<RowState> readRowsWithSeenInserts() {
-    return new RowReader(/* keepsSeenInserts= */ true);
+    return new RowReader(/* keepsSeenInserts= */ true, /* keepsSeenDeletes= */ false);
+  }
+
+  /**
+   * Like {@link #readRowsWithSeenInserts}, and the {@code deletedRow} of an UPDATE can have the
+   * time of the latest DELETE that its author saw.
+   */
+  public Iterator<RowState> readRowsWithSeenDeletes() {
+    return new RowReader(/* keepsSeenInserts= */ true, /* keepsSeenDeletes= */ true);
   }
 
   /** Returns the least key of a section that has rows. */
@@ -190,7 +202,10 @@ public final class Section {
 
     private final boolean keepsSeenInserts;
 
-    RowReader(boolean keepsSeenInserts) {
+    private final boolean keepsSeenDeletes;
+
+    RowReader(boolean keepsSeenInserts, boolean keepsSeenDeletes) {
+      this.keepsSeenDeletes = keepsSeenDeletes;
       this.keepsSeenInserts = keepsSeenInserts;
       for (int index = 0; index < streams.length; index++) {
         streams[index] = index < layout.streamCount ? openStream(index) : streams[0];
@@ -219,7 +234,13 @@ public final class Section {
       if (!isVersion1) {
         replacedTime = insertTime != null ? ReplacedTime.NO_ROW : defaultReplacedTime;
         if ((flags & 4) != 0) {
-          readReplacedTime();
+          Timestamp time = readRelativeTime();
+          if (insertTime == null && deleteTime == null && time.equals(SEEN_DELETE_MARKER)) {
+            Timestamp seenDeleteTime = readRelativeTime();
+            deletedRow = keepsSeenDeletes ? DeletedRow.ofSeenDelete(seenDeleteTime) : deletedRow;
+            time = readRelativeTime();
+          }
+          setReplacedTime(time);
         }
       }
       Timestamp insertReplacedTime =
@@ -246,7 +267,7 @@ public final class Section {
         columnId += 1 + (cellFlags >> flagBits);
         Timestamp cellTime = (cellFlags & 1) != 0 ? readTimestamp() : timestamp;
         if (!isVersion1 && (cellFlags & 2) != 0) {
-          readReplacedTime();
+          setReplacedTime(readRelativeTime());
         }
         int slot = columnId % REFERENCE_COUNT;
         Value value =
@@ -270,8 +291,12 @@ public final class Section {
       return timestamp;
     }
 
-    private void readReplacedTime() {
-      replacedTime = TimestampCodec.readTimestamp(timestamp, streams[REPLACED_TIMES]);
+    private Timestamp readRelativeTime() {
+      return TimestampCodec.readTimestamp(timestamp, streams[REPLACED_TIMES]);
+    }
+
+    private void setReplacedTime(Timestamp time) {
+      replacedTime = time;
       defaultReplacedTime = replacedTime.siteId() == 0 ? replacedTime : defaultReplacedTime;
     }
   }

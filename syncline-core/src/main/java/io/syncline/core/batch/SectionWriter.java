@@ -11,6 +11,7 @@ import static io.syncline.core.batch.Section.TIMESTAMPS;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -70,6 +71,14 @@ final class SectionWriter {
       writeTimestamp(insertTime);
     }
     if (hasReplacedTime) {
+      if (insertTime == null
+          && deleteTime == null
+          && !row.deletedRow().equals(DeletedRow.UNKNOWN)) {
+        TimestampCodec.writeTimestamp(
+            Section.SEEN_DELETE_MARKER, timestamp, streams[REPLACED_TIMES]);
+        TimestampCodec.writeTimestamp(
+            row.deletedRow().rowTime(), timestamp, streams[REPLACED_TIMES]);
+      }
       writeReplacedTime(row.insertReplacedTime());
     }
     int previousColumnId = 0;

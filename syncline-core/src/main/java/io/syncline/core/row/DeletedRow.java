@@ -20,6 +20,11 @@ public record DeletedRow(Timestamp rowTime, List<ColumnTime> columnTimes, boolea
   /** The {@code replacedTime} of one column. */
   public record ColumnTime(int columnId, Timestamp time) {}
 
+  /** Returns what an UPDATE has instead: its {@link SeenInsert#deleteTime}. */
+  public static DeletedRow ofSeenDelete(Timestamp deleteTime) {
+    return new DeletedRow(deleteTime, List.of(), false);
+  }
+
   public Timestamp getReplacedTime(int columnId) {
     for (ColumnTime column : columnTimes) {
       if (column.columnId == columnId) {

@@ -4,8 +4,10 @@ package io.syncline.core.row;
  * What an UPDATE records about the INSERT of the row that its author saw.
  *
  * @param time that of the INSERT if it is {@link Kind#NAMED}, and otherwise an upper bound
+ * @param deleteTime that of the latest DELETE before a named INSERT, {@link Timestamp#ZERO} if the
+ *     author's row clock had none, or {@link ReplacedTime#UNKNOWN} below feature level 5
  */
-public record SeenInsert(Kind kind, Timestamp time) {
+public record SeenInsert(Kind kind, Timestamp time, Timestamp deleteTime) {
   private static final SeenInsert UNKNOWN = new SeenInsert(Kind.UNKNOWN, Timestamp.ZERO);
 
   /** The ordinals are stored. */
@@ -20,10 +22,14 @@ public record SeenInsert(Kind kind, Timestamp time) {
     REPLACED_WRITE
   }
 
+  private SeenInsert(Kind kind, Timestamp time) {
+    this(kind, time, ReplacedTime.UNKNOWN);
+  }
+
   /** Reads a row without an INSERT or a DELETE, from {@code Section.readRowsWithSeenInserts}. */
   public static SeenInsert ofUpdate(RowState update) {
     if (isWrite(update.insertReplacedTime())) {
-      return new SeenInsert(Kind.NAMED, update.insertReplacedTime());
+      return new SeenInsert(Kind.NAMED, update.insertReplacedTime(), update.deletedRow().rowTime());
     }
     SeenInsert seen = UNKNOWN;
     for (Cell cell : update.cells()) {

@@ -2,15 +2,17 @@ package io.syncline.storage.batch;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.SeenInsert;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.row.TimestampCodec;
 import java.util.Optional;
 
 /**
  * A row that a held batch updates and that the table lacks. Layout, in varints: {@code tableId},
  * the clock of {@code seenInsert}, the key with its length, and the site id and kind of {@code
- * seenInsert}. Format version 3 ends after the key.
+ * seenInsert}. Its {@code deleteTime} follows if it is known. Format version 3 ends after the key.
  */
 @SuppressWarnings("EnumOrdinal") // SeenInsert.Kind documents that its ordinals are stored.
 public record MissingRow(int tableId, RowKey key, SeenInsert seenInsert) {
@@ -21,6 +23,9 @@ public record MissingRow(int tableId, RowKey key, SeenInsert seenInsert) {
     writer.writeSizedBytes(key.getBytes());
     writer.writeVarint(seenInsert.time().siteId());
     writer.writeVarint(seenInsert.kind().ordinal());
+    if (!seenInsert.deleteTime().equals(ReplacedTime.UNKNOWN)) {
+      TimestampCodec.writeTimestamp(seenInsert.deleteTime(), seenInsert.time(), writer);
+    }
     return writer.toByteArray();
   }
 
@@ -35,10 +40,9 @@ public record MissingRow(int tableId, RowKey key, SeenInsert seenInsert) {
     }
     Timestamp time = new Timestamp(clock, reader.readInt("siteId"));
     SeenInsert.Kind[] kinds = SeenInsert.Kind.values();
-    return Optional.of(
-        new MissingRow(
-            tableId,
-            key,
-            new SeenInsert(kinds[reader.readBoundedInt("kind", kinds.length - 1)], time)));
+    SeenInsert.Kind kind = kinds[reader.readBoundedInt("kind", kinds.length - 1)];
+    Timestamp deleteTime =
+        reader.hasRemaining() ? TimestampCodec.readTimestamp(time, reader) : ReplacedTime.UNKNOWN;
+    return Optional.of(new MissingRow(tableId, key, new SeenInsert(kind, time, deleteTime)));
   }
 }

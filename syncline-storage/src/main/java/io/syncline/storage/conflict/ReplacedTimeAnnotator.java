@@ -72,6 +72,8 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
 
   private final Set<Timestamp> hiddenTimes = new HashSet<>();
 
+  private boolean recordsSeenDeletes;
+
   public ReplacedTimeAnnotator(Database database) {
     this.database = database;
     seenRows = new SeenRows(database);
@@ -85,6 +87,11 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     previousCompleteMillis = completeness.getPreviousMillis();
     advanceSequence = completeness.getAdvanceSequence();
     clocks = new RowClocks(database);
+  }
+
+  /** Gives each UPDATE its {@link SeenInsert#deleteTime}, which needs feature level 5. */
+  public void enableSeenDeletes() {
+    recordsSeenDeletes = true;
   }
 
   /**
@@ -295,7 +302,12 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
       RowState seen = seenByEditTime.apply(insertTime);
       insertReplacedTime = addHorizon(findRowTime(row, seen), insertTime, seen);
     } else if (deleteTime == null && !cells.isEmpty()) {
-      insertReplacedTime = findSeenInsert(cells, seenByEditTime.apply(cells.get(0).timestamp()));
+      RowState seen = seenByEditTime.apply(cells.get(0).timestamp());
+      insertReplacedTime = findSeenInsert(cells, seen);
+      if (recordsSeenDeletes && insertReplacedTime.equals(seen.insertTime())) {
+        deletedRow =
+            DeletedRow.ofSeenDelete(Objects.requireNonNullElse(seen.deleteTime(), Timestamp.ZERO));
+      }
     }
     return new RowState(row.key(), insertTime, deleteTime, cells, insertReplacedTime, deletedRow);
   }

@@ -6,6 +6,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.partition.Subscription;
+import io.syncline.core.row.ReplacedTime;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.SeenInsert;
@@ -239,7 +240,7 @@ final class RowDependencies {
         || (times.isVisible() && getClock(times.insertTime()) >= deleteClock)) {
       if (!isInsertUnapplied
           || !namesLaterInsert(seen, times, state.horizon)
-          || replacesRow(seen, times, events)) {
+          || replacesRow(seen, times, events, state)) {
         return null;
       }
       events.removeIf(event -> event.clock() < seen.time().clock());
@@ -514,11 +515,21 @@ final class RowDependencies {
   }
 
   /**
-   * Returns whether the INSERT that {@code seen} names has arrived, and no DELETE of {@code row}
-   * has. It then continues that row, as a REPLACE does, so an UPDATE need not await it.
+   * Returns whether no DELETE separates {@code row} from the INSERT that {@code seen} names. That
+   * INSERT then continues the row, as a REPLACE does, so an UPDATE need not await it.
    */
-  private static boolean replacesRow(SeenInsert seen, RowState row, List<Event> events) {
-    return events.stream().anyMatch(event -> event.clock() == seen.time().clock())
+  private boolean replacesRow(SeenInsert seen, RowState row, List<Event> events, Snapshot state) {
+    Timestamp deleteTime = seen.deleteTime();
+    boolean hasArrived = events.stream().anyMatch(event -> event.clock() == seen.time().clock());
+    // The author can have collected a DELETE, and this site the clock of an applied one.
+    boolean mayLackDelete =
+        deleteTime.equals(ReplacedTime.UNKNOWN)
+            ? !hasArrived
+            : (!hasArrived && !state.areCutsCovered)
+                || (deleteTime.clock() > getClock(row.insertTime())
+                    && (deleteTime.clock() >= state.horizon.clock()
+                        || deleteTime.clock() > stores.applied.getMaxClock(deleteTime.siteId())));
+    return !mayLackDelete
         && events.stream()
             .noneMatch(
                 event ->

@@ -102,7 +102,7 @@ final class RowEventIndex {
           chunk -> {
             for (Section section : chunk.decodeSections()) {
               section
-                  .readRowsWithSeenInserts()
+                  .readRowsWithSeenDeletes()
                   .forEachRemaining(row -> consumer.accept(section.getTableId(), row));
             }
           });

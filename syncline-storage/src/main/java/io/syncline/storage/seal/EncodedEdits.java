@@ -145,6 +145,9 @@ public final class EncodedEdits implements AutoCloseable {
   public void encodeEdits(Source source, long maxSequence, BooleanSupplier isCancelled) {
     Catalog catalog = source.schema().getCatalog();
     ReplacedTimeAnnotator annotator = new ReplacedTimeAnnotator(source.database());
+    if (FeatureLevelStore.readLevel(source.database()).isAtLeast(FeatureLevel.LEVEL_5)) {
+      annotator.enableSeenDeletes();
+    }
     if (catalog.isPartitioned()) {
       linker = new SealedBatches(source.database()).createLinker(source.siteId());
     }
