@@ -85,6 +85,29 @@ final class ValueDependence {
     addExtractionCondition(operand, DECIMAL_TEXT_SQL);
   }
 
+  /** In a build with SQLITE_LIKE_DOESNT_MATCH_BLOBS, LIKE and GLOB are false for a blob. */
+  void addPatternOperand(ExpressionNode operand) {
+    if (operand.hasOperation(ExpressionNode.COLUMN)) {
+      conditions.add("typeof(" + formatNode(operand) + ") = 'blob'");
+    } else if (operand.hasOperation(
+        "case",
+        "coalesce",
+        "ifnull",
+        "nullif",
+        "min",
+        "max",
+        "collate",
+        "likelihood",
+        "likely",
+        "unlikely",
+        "+",
+        "replace",
+        "substr",
+        "substring")) {
+      operand.operands().forEach(this::addPatternOperand);
+    }
+  }
+
   private void addExtractionCondition(ExpressionNode node, String template) {
     if (node.hasOperation("->>", "json_extract")) {
       conditions.add(

@@ -262,6 +262,7 @@ final class VersionDependence {
   }
 
   private void checkPatternOperand(ExpressionNode operand) {
+    valueDependence.addPatternOperand(operand);
     checkTextConversion(operand);
     requireCondition(
         !types.canReturn(operand, ResultType.BLOB),

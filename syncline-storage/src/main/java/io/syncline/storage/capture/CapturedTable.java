@@ -7,6 +7,7 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
+import io.syncline.core.sql.Expressions;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.sql.Token;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A catalog table together with its stored definition, and the SQL fragments that name its row. */
@@ -188,7 +190,25 @@ public record CapturedTable(Table table, TableDefinition definition, RowidKind r
   /** Returns {@code expression} as it applies to the row {@code alias}. */
   String qualifyExpression(List<Token> expression, String alias) {
     List<String> names = definition.columns().stream().map(ColumnDefinition::name).toList();
-    return SqlText.qualifyColumns(SqlText.normalizeExpression(expression, names), alias, names);
+    List<Token> tokens =
+        IntStream.range(0, expression.size())
+            .mapToObj(index -> resolveDoubleQuotes(expression, index))
+            .toList();
+    return SqlText.qualifyColumns(SqlText.normalizeExpression(tokens, names), alias, names);
+  }
+
+  /** A client can reject in a trigger the double-quoted string that it accepts in an index. */
+  private Token resolveDoubleQuotes(List<Token> expression, int index) {
+    Token token = expression.get(index);
+    boolean isString =
+        token.text().startsWith("\"")
+            && Expressions.isColumnReference(expression, index)
+            && definition.findColumn(token.getName()).isEmpty()
+            && !SqlText.foldCase(token.getName()).matches("rowid|_rowid_|oid");
+    return isString
+        ? new Token(
+            Token.Type.STRING, SqlText.quoteString(token.getName()), token.start(), token.line())
+        : token;
   }
 
   boolean hasConstraint(Column column, Constraint.Kind kind) {

@@ -223,13 +223,9 @@ final class SiteObjects {
   private void renameContentTable(String oldName, String newName) {
     for (SchemaObject index : listOwnObjects()) {
       index
-          .findContentToken()
-          .filter(token -> isSameName(token.getName(), oldName))
-          .map(
-              token ->
-                  index.sql().substring(0, token.start())
-                      + SqlText.quoteString(newName)
-                      + index.sql().substring(token.getEnd()))
+          .findContentTableName()
+          .filter(name -> isSameName(name, oldName))
+          .map(name -> index.withContentName(newName).sql())
           .ifPresent(
               sql ->
                   SchemaTable.editRows(
