@@ -3,6 +3,7 @@ package io.syncline.storage.merge;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.Section;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.partition.Subscription;
@@ -175,6 +176,7 @@ final class RowDependencies {
     Map<Map.Entry<Long, List<Hash>>, Dependency> dependencies = new LinkedHashMap<>();
     RowEventIndex.forEachReadableRow(
         batch,
+        Section::readRowsWithSeenDeletes,
         (tableId, row) -> {
           Dependency dependency =
               row.insertTime() == null && row.deleteTime() == null

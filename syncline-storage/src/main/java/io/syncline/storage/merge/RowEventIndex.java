@@ -11,9 +11,11 @@ import io.syncline.storage.integrity.RowReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -97,12 +99,20 @@ final class RowEventIndex {
 
   /** Stops at a failure for which the merge holds {@code batch} as {@code apply_error}. */
   static void forEachReadableRow(Batch batch, BiConsumer<Integer, RowState> consumer) {
+    forEachReadableRow(batch, Section::readRowsWithSeenInserts, consumer);
+  }
+
+  /** Like {@link #forEachReadableRow(Batch, BiConsumer)}, but decodes with {@code rowReader}. */
+  static void forEachReadableRow(
+      Batch batch,
+      Function<Section, Iterator<RowState>> rowReader,
+      BiConsumer<Integer, RowState> consumer) {
     try {
       batch.forEachChunk(
           chunk -> {
             for (Section section : chunk.decodeSections()) {
-              section
-                  .readRowsWithSeenDeletes()
+              rowReader
+                  .apply(section)
                   .forEachRemaining(row -> consumer.accept(section.getTableId(), row));
             }
           });
