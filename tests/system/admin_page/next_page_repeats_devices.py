@@ -24,6 +24,9 @@ def read_two_pages(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("enroll", "hq", "--csv", csv_file, "--depot", fleet.addresses["hq"], "--output", fleet.root)
     server = AdminServer(fleet)
     with start_browser(fleet) as browser:
+        # Without periodic refreshes, the first page still has first_names when "Next" is pressed.
+        browser.call_method("Page.enable")
+        browser.call_method("Page.addScriptToEvaluateOnNewDocument", source="window.setTimeout = () => 0")
         browser.load_page(server)
         first_names = browser.evaluate_script(FIRST_CELLS_SCRIPT)
         if not is_control:

@@ -29,6 +29,7 @@ def read_past_period(fleet: Fleet, is_control: bool) -> None:
     wait_until(lambda: server.fetch_report()["sync_times"]["count"] == 1, "the round is listed")
     query = "to=" + server.fetch_report()["time"]
     expected_times = server.fetch_report(query)["sync_times"]
+    check_true(expected_times["incomplete_device_count"] == 0, "the period is incomplete after one round")
     if not is_control:
         fleet.execute_sql("hq", "UPDATE job SET state = hex(randomblob(10000))")
         sync_with_download_rate(fleet, 3000)
@@ -36,7 +37,7 @@ def read_past_period(fleet: Fleet, is_control: bool) -> None:
         fleet.sync_device("a")
     times = server.fetch_report(query)["sync_times"]
     check_true(
-        times["rounds"] == expected_times["rounds"] or "incomplete" in str(times),
+        times["rounds"] == expected_times["rounds"] or times["incomplete_device_count"] == 1,
         f"the period had {expected_times['rounds']}, and now has {times['rounds']}",
     )
 

@@ -23,6 +23,7 @@ public final class DepotAdminSource implements AdminSource {
   private final Clock clock;
   private final ViolationMonitor violationMonitor;
   private final DepotMetrics metrics;
+  private final DeviceOrders deviceOrders = new DeviceOrders();
 
   public DepotAdminSource(Site site, Supplier<DepotStats> statsSupplier) {
     this.site = site;
@@ -44,7 +45,8 @@ public final class DepotAdminSource implements AdminSource {
 
   @Override
   public Report createFleetReport(DeviceQuery query) {
-    return observeDepot().createReport(query, RoundRecords.readHistories(site));
+    return observeDepot()
+        .createReport(query, RoundRecords.readHistories(site).toList(), deviceOrders);
   }
 
   private DepotObservation observeDepot() {
@@ -53,6 +55,7 @@ public final class DepotAdminSource implements AdminSource {
       ViolationMonitor.Result violations = violationMonitor.pollResult();
       return new DepotObservation(
           site.getIdentity().name(),
+          site.getDirectory().toAbsolutePath(),
           Instant.ofEpochMilli(clock.getEpochMillis() - stats.clockLeadMillis()),
           stats,
           replica.getStatus(),

@@ -7,6 +7,7 @@ import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.RoundHistory;
 import io.syncline.sync.depot.SiteStatus;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** The state of a depot and its fleet at {@code time}, on the clock that the depots agree on. */
 record DepotObservation(
     String siteName,
+    Path siteDirectory,
     Instant time,
     DepotStats stats,
     ReplicaStatus replica,
@@ -90,11 +93,11 @@ record DepotObservation(
   }
 
   private long countStaleDevices(Duration staleAge) {
-    return streamDevices().filter(device -> device.isUnsyncedSince(time.minus(staleAge))).count();
+    return streamDevices().filter(device -> device.isStaleSince(time.minus(staleAge))).count();
   }
 
   /** Returns the fields that {@code admin.js} reads. */
-  Report createReport(DeviceQuery query, Stream<RoundHistory> histories) {
+  Report createReport(DeviceQuery query, List<RoundHistory> histories, DeviceOrders orders) {
     Set<FleetMember> listedSites = new LinkedHashSet<>();
     members.stream()
         .filter(member -> member.identity().role().isDepot() && !member.isRevoked())
@@ -102,11 +105,20 @@ record DepotObservation(
     List<FleetMember> refusedSites = listRefusedSites();
     listedSites.addAll(refusedSites);
     Report devicePages = new Report();
-    query
-        .selectDevices(this)
+    Map<Integer, FleetMember> membersById =
+        members.stream()
+            .collect(Collectors.toMap(member -> member.identity().siteId(), member -> member));
+    DeviceOrders.Order order =
+        orders.getOrder(
+            query.orderId(), () -> query.selectDevices(this, createInterruptionTest(histories)));
+    order
+        .listSiteIdsByFilter()
         .forEach(
             (filter, devices) -> {
-              List<FleetMember> page = query.page().selectRows(devices);
+              List<FleetMember> page =
+                  query.page().selectRows(devices).stream()
+                      .flatMap(siteId -> Stream.ofNullable(membersById.get(siteId)))
+                      .toList();
               listedSites.addAll(page);
               devicePages.addField(
                   filter,
@@ -114,6 +126,7 @@ record DepotObservation(
                       .addField("count", devices.size())
                       .addField("site_ids", listSiteIds(page)));
             });
+    Set<String> unreachableNames = Set.copyOf(FleetHealth.listUnreachableDepots(this));
     return new Report()
         .addField("site", siteName)
         .addField("time", time)
@@ -156,11 +169,30 @@ record DepotObservation(
                 .count())
         .addField("versions", describeVersions())
         .addField("device_pages", devicePages)
+        .addField("order_id", order.getId())
         .addField("clock_refusal_site_ids", listSiteIds(refusedSites))
-        .addField("depots", stats.peers().stream().map(DepotObservation::describePeer).toList())
         .addField(
-            "sync_times", new SyncTimes(query.rounds(), time, members).createReport(histories))
+            "depots",
+            stats.peers().stream()
+                .map(
+                    peer ->
+                        describePeer(peer)
+                            .addField("is_unreachable", unreachableNames.contains(peer.name())))
+                .toList())
+        .addField(
+            "sync_times",
+            new SyncTimes(query.rounds(), time, members).createReport(histories.stream()))
         .addField("sites", listedSites.stream().map(DepotObservation::describeSite).toList());
+  }
+
+  private static Predicate<FleetMember> createInterruptionTest(List<RoundHistory> histories) {
+    Map<Integer, RoundHistory> historiesById =
+        histories.stream().collect(Collectors.toMap(RoundHistory::siteId, history -> history));
+    return member -> {
+      RoundHistory history = historiesById.get(member.identity().siteId());
+      SiteStatus.Sync sync = member.lastSync();
+      return history != null && history.isInterruptedAfter(sync == null ? 0 : sync.epochMillis());
+    };
   }
 
   private static Report describeSite(FleetMember member) {
@@ -168,6 +200,7 @@ record DepotObservation(
     return member
         .createReport(ProblemSummary::removeDetails)
         .addField("site_id", member.identity().siteId())
+        .addField("is_watching", sync != null && sync.isWatching())
         .addField("duration_millis", sync == null ? 0 : sync.durationMillis());
   }
 
@@ -188,13 +221,14 @@ record DepotObservation(
         .toList();
   }
 
-  /** Counts the devices of each schema version between the {@link #SYNC_AGE_BOUNDS}. */
+  /** Counts the sites of each schema version between the {@link #SYNC_AGE_BOUNDS}. */
   private List<Report> describeVersions() {
     Map<Integer, long[]> countsByVersion = new TreeMap<>(Comparator.reverseOrder());
-    streamDevices()
+    members.stream()
+        .filter(member -> !member.isRevoked())
         .forEach(
-            device -> {
-              SiteStatus.Sync sync = device.lastSync();
+            member -> {
+              SiteStatus.Sync sync = member.lastSync();
               long ageMillis =
                   sync == null ? Long.MAX_VALUE : time.toEpochMilli() - sync.epochMillis();
               int ageIndex =

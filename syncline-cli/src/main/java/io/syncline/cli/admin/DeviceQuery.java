@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -21,14 +22,17 @@ import org.jspecify.annotations.Nullable;
  * The devices and rounds that the page shows, so that a response does not grow with the fleet.
  *
  * @param searchText a lower-case part of the name of a device or its depot
- * @param staleAge the age from which a device's last complete push counts as stale
+ * @param staleAge the age from which a device's last sync counts as stale
+ * @param orderId the {@code order_id} of an earlier report whose order continues, or empty
  */
 public record DeviceQuery(
     String searchText,
     Duration staleAge,
     Comparator<FleetMember> order,
+    String orderId,
     TablePage page,
     RoundQuery rounds) {
+  private static final Set<String> VERSION_FILTER_NAMES = Set.of("behind", "pinned");
   private static final Map<String, Comparator<FleetMember>> ORDERS =
       Map.ofEntries(
           Map.entry("name", Comparator.comparing(member -> member.identity().name())),
@@ -47,7 +51,7 @@ public record DeviceQuery(
 
   /**
    * Parses the query of a URL, with the optional parameters {@code search}, {@code stale_hours},
-   * {@code sort} and {@code page}, and those of {@link RoundQuery}.
+   * {@code sort}, {@code order_id} and {@code page}, and those of {@link RoundQuery}.
    *
    * @throws IllegalArgumentException if a value is invalid
    */
@@ -63,15 +67,21 @@ public record DeviceQuery(
         parameters.getSearchText("search"),
         Duration.ofSeconds((long) (parameters.parseNumber("stale_hours", "24") * 3600)),
         sort.startsWith("-") ? order.reversed() : order,
+        parameters.getText("order_id", ""),
         TablePage.parsePage(parameters, "page"),
         RoundQuery.parseQuery(parameters));
   }
 
-  /** Returns, by the name of each filter, the matching devices in order. */
-  Map<String, List<FleetMember>> selectDevices(DepotObservation observation) {
-    List<FleetMember> devices =
+  /**
+   * Returns, by the name of each filter, the matching devices in order. The filters on the schema
+   * version also match depots.
+   *
+   * @param isInterrupted whether a round of the member was interrupted after its last report
+   */
+  Map<String, List<FleetMember>> selectDevices(
+      DepotObservation observation, Predicate<FleetMember> isInterrupted) {
+    List<FleetMember> sites =
         observation.members().stream()
-            .filter(member -> !member.identity().role().isDepot())
             .filter(
                 member ->
                     (member.identity().name() + " " + getDepotName(member))
@@ -79,15 +89,18 @@ public record DeviceQuery(
                         .contains(searchText))
             .sorted(order)
             .toList();
+    List<FleetMember> devices =
+        sites.stream().filter(member -> !member.identity().role().isDepot()).toList();
     Instant staleTime = observation.time().minus(staleAge);
     int latestVersion = observation.replica().latestSchemaVersion();
     Map<String, Predicate<FleetMember>> filters =
         Map.of(
             "all", member -> true,
-            "stale", member -> member.isUnsyncedSince(staleTime),
+            "stale", member -> member.isStaleSince(staleTime),
             "unsent",
                 testSync(sync -> sync.pendingEditCount() > 0)
                     .or(FleetMember::isClockRefused)
+                    .or(isInterrupted)
                     .or(member -> member.isUnsyncedSince(staleTime)),
             "behind", testSync(sync -> sync.schemaVersion() < latestVersion),
             "quarantine", testSync(sync -> sync.quarantinedEditCount() > 0),
@@ -97,7 +110,9 @@ public record DeviceQuery(
     filters.forEach(
         (name, filter) ->
             matches.put(
-                name, devices.stream().filter(filter.and(member -> !member.isRevoked())).toList()));
+                name,
+                (VERSION_FILTER_NAMES.contains(name) ? sites : devices)
+                    .stream().filter(filter.and(member -> !member.isRevoked())).toList()));
     matches.put("revoked", devices.stream().filter(FleetMember::isRevoked).toList());
     return matches;
   }

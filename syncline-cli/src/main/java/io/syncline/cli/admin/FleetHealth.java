@@ -2,6 +2,7 @@ package io.syncline.cli.admin;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.core.util.Text;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.SiteStatus;
 import java.time.Duration;
@@ -55,26 +56,29 @@ final class FleetHealth {
     if (stats.isIsolated()) {
       ownProblems.add("it reaches no other depot");
     }
+    String directory = quoteArgument(observation.siteDirectory().toString());
     return List.of(
         new Check(
             "this_depot",
             "Problems of this depot",
-            "Run 'syncline status DIR' here and follow its message. The directory logs/ of this site has the details.",
+            Text.format(
+                "Run 'syncline status %s' here and follow its message. The directory logs/ of this site has the details.",
+                directory),
             ownProblems),
         new Check(
             "unreachable_depots",
             "Unreachable depots",
-            "Start 'syncline serve DIR' there and check its network. If it is lost for good, run 'syncline revoke DIR NAME' at headquarters.",
+            "Start the depot's server and check its network. If it is lost for good, revoke it as the runbook describes.",
             listUnreachableDepots(observation)),
         new Check(
             "failing_depots",
             "Depots that cannot sync or merge",
-            "Run 'syncline status DIR' there and follow its message.",
+            "In the depot's directory, run 'syncline status .' and follow its message.",
             listProblems(others, true)),
         new Check(
             "pinned_depots",
             "Pinned depots that hold edits back",
-            "Run 'syncline unpin DIR' there once its application supports the new schema.",
+            "In the depot's directory, run 'syncline unpin .' once its application supports the new schema.",
             observation.members().stream()
                 .filter(FleetHealth::isPinnedDepotHoldingEdits)
                 .map(FleetHealth::getName)
@@ -82,26 +86,22 @@ final class FleetHealth {
         new Check(
             "failing_devices",
             "Devices whose last sync was incomplete",
-            "Run 'syncline sync DIR' there and follow its message. Their edits are saved.",
+            "In the device's directory, run 'syncline sync .' and follow its message. Their edits are saved.",
             listProblems(others, false)),
         new Check(
             "damaged_files",
             "Sites with differing or recently repaired rows, or whose credentials are in use twice",
-            "Run 'syncline status DIR' there and follow its warnings.",
-            observation.members().stream()
-                .filter(member -> !member.isRevoked())
-                .flatMap(
-                    member ->
-                        Optional.ofNullable(member.lastSync())
-                            .map(SiteStatus.Sync::warning)
-                            .map(ProblemSummary::removeDetails)
-                            .map(warning -> getName(member) + ": " + warning)
-                            .stream())
-                .toList()),
+            "In the site's directory, run 'syncline status .' and follow its warnings.",
+            listWarnings(observation, true)),
+        new Check(
+            "site_warnings",
+            "Sites with other warnings",
+            "In the site's directory, run 'syncline status .' and follow its warnings.",
+            listWarnings(observation, false)),
         new Check(
             "unreleased_edits",
             "Sites with edits that only a revoked depot had",
-            "At headquarters, review them with 'syncline quarantine DIR', and apply them with --release.",
+            "In headquarters' directory, review them with 'syncline quarantine .', and apply them with --release.",
             observation.unverifiedAuthors()),
         new Check(
             "refused_clocks",
@@ -111,15 +111,36 @@ final class FleetHealth {
         new Check(
             CONSTRAINT_CHECK_NAME,
             "Constraints that merged rows break",
-            "Run 'syncline violations DIR' to list the rows, then edit or delete them on any site.",
+            Text.format(
+                "Run 'syncline violations %s' here to list the rows, then edit or delete them on any site.",
+                directory),
             Stream.ofNullable(observation.violations())
                 .flatMap(result -> result.constraints().stream())
                 .map(count -> count.tableName() + ": " + count.constraint())
                 .toList()));
   }
 
+  /** Quotes {@code argument} for a POSIX shell, unless no shell interprets its characters. */
+  private static String quoteArgument(String argument) {
+    return argument.matches("[\\w/.:-]+") ? argument : "'" + argument.replace("'", "'\\''") + "'";
+  }
+
+  private static List<String> listWarnings(DepotObservation observation, boolean hasFileWarning) {
+    return observation.members().stream()
+        .filter(member -> !member.isRevoked())
+        .flatMap(
+            member ->
+                Optional.ofNullable(member.lastSync())
+                    .filter(sync -> sync.hasFileWarning() == hasFileWarning)
+                    .map(SiteStatus.Sync::warning)
+                    .map(ProblemSummary::removeDetails)
+                    .map(warning -> getName(member) + ": " + warning)
+                    .stream())
+        .toList();
+  }
+
   /** Most depots are not this one's neighbors, so their own neighbors report their loss. */
-  private static List<String> listUnreachableDepots(DepotObservation observation) {
+  static List<String> listUnreachableDepots(DepotObservation observation) {
     long cutoffMillis = observation.time().minus(MAX_DEPOT_SILENCE).toEpochMilli();
     Set<Integer> reportingIds = new HashSet<>();
     Set<Integer> suspectedIds = new HashSet<>();
@@ -131,7 +152,7 @@ final class FleetHealth {
       }
     }
     return observation.stats().peers().stream()
-        .filter(peer -> peer.address() != null && !peer.isConnected())
+        .filter(peer -> !peer.isConnected())
         .filter(
             peer -> suspectedIds.contains(peer.siteId()) || !reportingIds.contains(peer.siteId()))
         .map(DepotStats.Peer::name)

@@ -40,7 +40,7 @@ final class QueryParameters {
 
   double parseNumber(String name, String defaultText) {
     String text = getText(name, defaultText);
-    if (!text.matches("\\d*\\.?\\d+")) {
+    if (!text.matches("\\d*\\.?\\d+(e[-+]?\\d+)?")) {
       throw new IllegalArgumentException(
           Text.format("%s=%s must be a decimal number of at least 0", name, text));
     }

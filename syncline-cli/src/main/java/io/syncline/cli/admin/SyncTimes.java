@@ -53,13 +53,13 @@ final class SyncTimes {
 
   /** The percentiles, the chart's intervals and the table describe the same rounds. */
   Report createReport(Stream<RoundHistory> histories) {
+    List<RoundHistory> deviceHistories =
+        histories.filter(history -> !depotIds.contains(history.siteId())).toList();
     List<DeviceRound> rounds =
-        histories
-            .filter(history -> !depotIds.contains(history.siteId()))
-            .flatMap(this::selectRounds)
-            .sorted(SLOWEST_FIRST)
-            .toList();
+        deviceHistories.stream().flatMap(this::selectRounds).sorted(SLOWEST_FIRST).toList();
     return describeDurations(rounds)
+        .addField(
+            "incomplete_device_count", deviceHistories.stream().filter(this::isIncomplete).count())
         .addField("from", Instant.ofEpochMilli(fromMillis))
         .addField("to", Instant.ofEpochMilli(toMillis))
         .addField("intervals", describeIntervals(rounds))
@@ -67,12 +67,32 @@ final class SyncTimes {
             "rounds", query.page().selectRows(rounds).stream().map(this::describeRound).toList());
   }
 
+  /** Returns whether a round that {@code history} no longer has could change the report. */
+  private boolean isIncomplete(RoundHistory history) {
+    int slowestMillis =
+        query.listsAllRounds()
+            ? -1
+            : selectRounds(history)
+                .mapToInt(item -> item.round().durationMillis())
+                .max()
+                .orElse(-1);
+    return (matchingSiteIds.contains(history.siteId())
+            || history.rounds().stream()
+                .anyMatch(round -> matchingSiteIds.contains(round.depotId())))
+        && history.getMaxOmittedDurationMillis(fromMillis, getLimitMillis()) > slowestMillis;
+  }
+
+  /** Without a limit, the period includes the rounds of a depot whose clock is slightly ahead. */
+  private long getLimitMillis() {
+    return query.toMillis().orElse(Long.MAX_VALUE);
+  }
+
   private Stream<DeviceRound> selectRounds(RoundHistory history) {
-    // Without a limit, the period includes the rounds of a depot whose clock is slightly ahead.
-    long limitMillis = query.toMillis().orElse(Long.MAX_VALUE);
+    long limitMillis = getLimitMillis();
     boolean isDeviceMatching = matchingSiteIds.contains(history.siteId());
     Stream<DeviceRound> rounds =
-        history.rounds().stream()
+        history
+            .streamDistinctRounds()
             .filter(round -> round.startMillis() >= fromMillis && round.startMillis() < limitMillis)
             .filter(round -> isDeviceMatching || matchingSiteIds.contains(round.depotId()))
             .map(round -> new DeviceRound(history.siteId(), round));
@@ -119,7 +139,8 @@ final class SyncTimes {
         .addField("name", getSiteName(item.siteId()))
         .addField("depot", getSiteName(item.round().depotId()))
         .addField("start_time", Instant.ofEpochMilli(item.round().startMillis()))
-        .addField("duration_millis", item.round().durationMillis());
+        .addField("duration_millis", item.round().durationMillis())
+        .addField("is_interrupted", item.round().isInterrupted());
   }
 
   private String getSiteName(int siteId) {

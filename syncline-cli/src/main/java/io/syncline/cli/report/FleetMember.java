@@ -61,6 +61,11 @@ public record FleetMember(
     return !isRevoked && (getPushedUntilMillis() < cutoff.toEpochMilli() || isPushRefused());
   }
 
+  /** Returns whether the site has not reported since {@code cutoff}, or cannot push. */
+  public boolean isStaleSince(Instant cutoff) {
+    return lastSync == null || lastSync.epochMillis() < cutoff.toEpochMilli() || isPushRefused();
+  }
+
   /** Returns the time before which depots have confirmed every edit of the site, or 0. */
   private long getPushedUntilMillis() {
     if (lastSync == null) {

@@ -20,12 +20,18 @@ const INPUT_IDS_BY_PARAMETER = {
 // By the parameter of a table's page index: the prefix of the ids of its controls.
 const PAGER_PREFIXES = { page: "", round_page: "round-" };
 
-const initialParameters = new URLSearchParams(location.hash.slice(1));
+const DEFAULT_PARAMETERS = { filter: "all", stale_hours: "24", rounds: "slowest", sort: "last_sync" };
+const MAX_LISTED_PARTITION_COUNT = 3;
+
 let report = null;
-const pageIndexes = Object.fromEntries(
-  Object.keys(PAGER_PREFIXES).map((name) => [name, Math.max(0, parseInt(initialParameters.get(name)) || 0)]));
+const pageIndexes = {};
 // The server sorts the devices by this field; a minus sign reverses the order.
-let deviceSort = initialParameters.get("sort") ?? "last_sync";
+let deviceSort;
+// The order_id that the later pages of the device table continue, or empty.
+let orderId = "";
+let renderedProblems;
+// The fragment that the page itself has last put in its address.
+let ownFragment;
 let requestCount = 0;
 let refreshTimer;
 // By the id of any other table: the heading of the sorted column, and 1 or -1.
@@ -78,6 +84,14 @@ function writeInput(id, value) {
 
 function describeProblem(site) {
   return site.is_clock_refused ? "clock refused" : site.problem ?? site.warning ?? "";
+}
+
+// Names are quoted, because any text can be one.
+function formatPartitions(names) {
+  if (names === null) return "all";
+  const omittedCount = names.length - MAX_LISTED_PARTITION_COUNT;
+  return (names.slice(0, MAX_LISTED_PARTITION_COUNT).map((name) => JSON.stringify(name)).join(", ") || "none")
+    + (omittedCount > 0 ? ` and ${formatCount(omittedCount)} more` : "");
 }
 
 function createElement(tag, text, className = "") {
@@ -141,6 +155,8 @@ function renderHealth(state, problems) {
     textContent: state,
     className: `badge ${{ healthy: "good", checking: "muted" }[state] ?? "bad"}`,
   });
+  if (renderedProblems === JSON.stringify(problems)) return; // New elements would clear the user's selection.
+  renderedProblems = JSON.stringify(problems);
   getElement("alert").hidden = problems.length === 0;
   getElement("alert").replaceChildren(...problems.map((problem) => {
     const item = document.createElement("li");
@@ -166,8 +182,9 @@ function renderHeader() {
 }
 
 function renderTotals() {
+  const pinnedVersion = report.sites.find((site) => site.name === report.site)?.pinned_version;
   const totals = [
-    ["Schema version", report.schema_version],
+    [pinnedVersion ? `Schema version, pinned to ${pinnedVersion}` : "Schema version", report.schema_version],
     ["Devices", report.device_count],
     ["Connected here", report.device_connection_count],
     [`Not synced in ${getStaleHours()} h`, report.stale_device_count],
@@ -228,13 +245,17 @@ function renderRounds() {
     `${formatClockTime(times.from, false)} to ${formatClockTime(times.to, false)}: ` + (times.count === 0
       ? "no round"
       : `${formatCount(times.count)} ${unit}, median ${formatDuration(times.median_millis)},`
-        + ` p99 ${formatDuration(times.p99_millis)}`);
+        + ` p99 ${formatDuration(times.p99_millis)}`)
+    + (times.incomplete_device_count === 0 ? ""
+      : `. Incomplete: later rounds may have displaced those of ${formatCount(times.incomplete_device_count)}`
+        + ` device${times.incomplete_device_count === 1 ? "" : "s"}`);
   renderPager("round_page", times.count);
   renderTable("rounds", times.rounds, [
     ["Device", (round) => round.name],
     ["Duration", (round) => formatDuration(round.duration_millis), "number"],
     ["Start", (round) => formatClockTime(round.start_time)],
-    ["End", (round) => formatClockTime(Date.parse(round.start_time) + round.duration_millis)],
+    ["End", (round) => formatClockTime(Date.parse(round.start_time) + round.duration_millis)
+      + (round.is_interrupted ? ", interrupted" : "")],
     ["Depot", (round) => round.depot],
   ], ([heading, , className]) => createElement("th", heading, className));
 }
@@ -264,7 +285,7 @@ function renderVersions() {
 function renderDepots() {
   const sites = new Map(report.sites.map((site) => [site.name, site]));
   const getReportAge = (depot) => getAgeMillis(sites.get(depot.name)?.last_sync ?? null);
-  const getProblem = (depot) => describeProblem(sites.get(depot.name) ?? {});
+  const getProblem = (depot) => depot.is_unreachable ? "unreachable" : describeProblem(sites.get(depot.name) ?? {});
   const depots = [...report.depots].sort((a, b) => Boolean(getProblem(b)) - Boolean(getProblem(a))
     || getReportAge(b) - getReportAge(a));
   getElement("depot-summary").textContent = `${formatCount(depots.length)} in all`;
@@ -318,12 +339,13 @@ function renderDevices() {
   renderPager("page", page.count);
   renderTable("devices", page.site_ids.map(findSite), [
     ["Name", (device) => device.name, "", "name"],
-    ["Last sync", (device) => formatAge(device.last_sync), "", "last_sync"],
+    ["Last sync", (device) => (device.is_watching ? "watching as of " : "") + formatAge(device.last_sync),
+      "", "last_sync"],
     ["Duration", (device) => device.duration_millis ? formatDuration(device.duration_millis) : null,
       "number", "duration_millis"],
     ["Release", (device) => device.release, "", "release"],
     ["Depot", (device) => device.depot, "", "depot"],
-    ["Partitions", (device) => device.partitions?.join(", ") ?? "all", "", "partitions"],
+    ["Partitions", (device) => formatPartitions(device.partitions), "wrapping", "partitions"],
     ["Version", (device) => device.schema_version, "number", "schema_version"],
     ["Pin", (device) => device.pinned_version, "number", "pinned_version"],
     ["Unsent at last sync", (device) => formatCount(device.pending_edit_count), "number", "pending_edit_count"],
@@ -340,7 +362,20 @@ function renderTables() {
 
 function showPage(parameter, index) {
   pageIndexes[parameter] = Math.max(0, index);
+  if (parameter === "page" && index <= 0) orderId = "";
+  if (parameter === "round_page") getElement("rounds").parentElement.scrollTop = 0;
   location.replace(`#${createParameters()}`);
+  ownFragment = location.hash;
+  refreshReport();
+}
+
+function showAddress() {
+  const parameters = { ...DEFAULT_PARAMETERS, ...Object.fromEntries(new URLSearchParams(location.hash.slice(1))) };
+  Object.entries(INPUT_IDS_BY_PARAMETER).forEach(([name, id]) => writeInput(id, parameters[name] ?? ""));
+  Object.keys(PAGER_PREFIXES).forEach((name) => { pageIndexes[name] = Math.max(0, parseInt(parameters[name]) || 0); });
+  deviceSort = parameters.sort;
+  orderId = "";
+  ownFragment = undefined;
   refreshReport();
 }
 
@@ -351,6 +386,14 @@ function createParameters() {
 }
 
 function renderFailure(error) {
+  if (error.cause === 400) {
+    renderHealth("invalid address", [{
+      title: "This page's address has an invalid value",
+      subjects: [error.message],
+      next_step: "Correct it, or remove the part of the address that follows #.",
+    }]);
+    return;
+  }
   const isSignedOut = error.cause === 401;
   renderHealth(isSignedOut ? "signed out" : "unreachable", [{
     title: isSignedOut ? "This depot no longer accepts the token" : "This depot does not answer",
@@ -366,12 +409,15 @@ async function refreshReport() {
   const requestNumber = ++requestCount;
   try {
     // location.origin omits credentials in the page's URL, which fetch rejects.
-    const response = await fetch(new URL(`fleet.json?${createParameters()}`, location.origin + location.pathname),
+    const query = `${createParameters()}&order_id=${pageIndexes.page === 0 ? "" : orderId}`;
+    const response = await fetch(new URL(`fleet.json?${query}`, location.origin + location.pathname),
       { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+    if (response.status === 400) throw new Error(await response.text(), { cause: response.status });
     if (!response.ok) throw new Error(`HTTP status ${response.status}`, { cause: response.status });
     const receivedReport = await response.json();
     if (requestNumber !== requestCount) return;
     report = receivedReport;
+    orderId = report.order_id;
     [renderHeader, renderSyncChart, renderTables].forEach((render) => render());
   } catch (error) {
     if (requestNumber !== requestCount) return;
@@ -400,9 +446,9 @@ function showPeriodSince(startTime) {
   showPage("round_page", 0);
 }
 
-for (const [name, id] of Object.entries(INPUT_IDS_BY_PARAMETER)) {
-  if (initialParameters.has(name)) writeInput(id, initialParameters.get(name));
-}
+addEventListener("hashchange", () => {
+  if (location.hash !== ownFragment) showAddress();
+});
 for (const [name, prefix] of Object.entries(PAGER_PREFIXES)) {
   getElement(`${prefix}previous-page`).addEventListener("click", () => showPage(name, pageIndexes[name] - 1));
   getElement(`${prefix}next-page`).addEventListener("click", () => showPage(name, pageIndexes[name] + 1));
@@ -419,4 +465,4 @@ for (const [id, ageMillis] of [["last-hour", HOUR_MILLIS], ["last-week", 7 * DAY
 getElement("last-day").addEventListener("click", () => showPeriodSince(""));
 getElement("device-filter").addEventListener("change", changeFilter);
 getElement("time-zone").textContent = Intl.DateTimeFormat().resolvedOptions().timeZone;
-refreshReport();
+showAddress();

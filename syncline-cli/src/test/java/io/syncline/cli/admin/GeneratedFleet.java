@@ -45,6 +45,7 @@ final class GeneratedFleet implements AdminSource {
   private final List<RoundHistory> histories = new ArrayList<>();
   private final DepotObservation observation;
   private final DepotMetrics metrics;
+  private final DeviceOrders deviceOrders = new DeviceOrders();
   private volatile boolean isReady = true;
 
   GeneratedFleet() {
@@ -54,13 +55,16 @@ final class GeneratedFleet implements AdminSource {
   GeneratedFleet(int depotCount, int deviceCount) {
     IntStream.rangeClosed(2, depotCount).forEach(this::addDepot);
     IntStream.rangeClosed(1, deviceCount).forEach(this::addDevice);
-    addDevice(REVOKED_DEVICE_NUMBER);
+    if (deviceCount < REVOKED_DEVICE_NUMBER) {
+      addDevice(REVOKED_DEVICE_NUMBER);
+    }
     DepotStats.Counters counters = new DepotStats.Counters(180, 3, 0, 9, 9, 0, 9, 9, 0, 9, 9, 9);
     List<Long> rounds =
         Stream.generate(() -> (long) generateDurationMillis(random)).limit(180).toList();
     observation =
         new DepotObservation(
             "headquarters",
+            Path.of("/srv/head quarters"),
             Instant.ofEpochMilli(NOW_MILLIS),
             new DepotStats(
                 null, false, null, 25, 6, 0, 1 << 30, 840_000, 120, counters, peers, rounds, 0),
@@ -97,7 +101,7 @@ final class GeneratedFleet implements AdminSource {
 
   @Override
   public Report createFleetReport(DeviceQuery query) {
-    return observation.createReport(query, histories.stream());
+    return observation.createReport(query, histories, deviceOrders);
   }
 
   private void addDepot(int siteId) {
@@ -122,7 +126,9 @@ final class GeneratedFleet implements AdminSource {
             Release.NUMBER,
             siteId == 50 ? List.of(51) : List.of(),
             2,
-            null);
+            null,
+            false,
+            false);
     members.add(
         new FleetMember(
             new SiteIdentity(siteId, name, Role.DEPOT),
@@ -155,7 +161,9 @@ final class GeneratedFleet implements AdminSource {
             Release.NUMBER,
             List.of(),
             2,
-            number == 7 ? syncMillis : null);
+            number == 7 ? syncMillis : null,
+            false,
+            false);
     SiteStatus.ClockRefusal refusal =
         number % 1000 == 333
             ? new SiteStatus.ClockRefusal(

@@ -7,6 +7,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotStats;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -29,6 +30,7 @@ class ViolationMonitorTest {
     DepotObservation observation =
         new DepotObservation(
             "hq",
+            Path.of("hq"),
             Instant.EPOCH,
             stats,
             new ReplicaStatus(1, 1, 1, 0, 0, 0, List.of(), List.of()),

@@ -2,6 +2,7 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.partition.Subscription;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Release;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
@@ -266,6 +267,14 @@ final class Depot implements Gossip.Host, LogService.Listener {
   void removeDevice(ServerSession device) {
     devices.remove(device);
     statsPublisher.requestRun();
+  }
+
+  /** An earlier release would store the round as a complete one, so it needs feature level 5. */
+  void recordInterruptedRound(int siteId, long durationMillis) {
+    if (isRunning
+        && services.getControl().getView().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
+      runInBackground(gossip.publishInterruptedRound(siteId, durationMillis));
+    }
   }
 
   /** Returns what enough depots hold, as of at most one heartbeat ago. */

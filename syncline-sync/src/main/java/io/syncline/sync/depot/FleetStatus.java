@@ -128,7 +128,9 @@ public final class FleetStatus {
         status.getConflictCount(),
         status.hasOldestUnsentMillis() || status.getPendingEditCount() > 0
             ? status.getOldestUnsentMillis()
-            : null);
+            : null,
+        status.getIsWatching(),
+        status.hasHasFileWarning() ? status.getHasFileWarning() : !status.getWarning().isEmpty());
   }
 
   private static SiteStatus.@Nullable ClockRefusal toRefusal(@Nullable SiteRecord item) {

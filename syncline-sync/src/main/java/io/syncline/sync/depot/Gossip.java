@@ -361,7 +361,17 @@ final class Gossip implements NeighborDialer.Network {
     dateSiteRecord(siteId, item);
     SiteRecord report = item.build();
     return mergeSiteRecords(
-        List.of(report, RoundRecords.createRecord(report)), services.getSiteId());
+        List.of(report, RoundRecords.createRecord(report, status.getDurationMillis(), false)),
+        services.getSiteId());
+  }
+
+  /** Spreads a round of {@code siteId} whose connection has just ended without a report. */
+  CompletableFuture<Void> publishInterruptedRound(int siteId, long durationMillis) {
+    SiteRecord.Builder item = SiteRecord.newBuilder();
+    dateSiteRecord(siteId, item);
+    return mergeSiteRecords(
+        List.of(RoundRecords.createRecord(item.build(), durationMillis, true)),
+        services.getSiteId());
   }
 
   /** Dates a record about {@code siteId} and spreads it. */

@@ -32,12 +32,15 @@ public final class RoundRecords {
     }
   }
 
-  /** Returns the record of the round that has ended with the dated status {@code report}. */
-  static SiteRecord createRecord(SiteRecord report) {
-    int durationMillis =
-        (int) Math.max(0, Math.min(Integer.MAX_VALUE, report.getStatus().getDurationMillis()));
+  /** Returns the record of the round that has ended with the dated record {@code report}. */
+  static SiteRecord createRecord(SiteRecord report, long roundMillis, boolean isInterrupted) {
+    int durationMillis = (int) Math.max(0, Math.min(Integer.MAX_VALUE, roundMillis));
     Round round =
-        new Round(report.getEpochMillis() - durationMillis, durationMillis, report.getDepotId());
+        new Round(
+            report.getEpochMillis() - durationMillis,
+            durationMillis,
+            report.getDepotId(),
+            isInterrupted);
     return encodeRecord(new RoundHistory(report.getSiteId(), List.of(round)));
   }
 

@@ -30,6 +30,7 @@ import io.syncline.sync.wire.VectorCodec;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,9 @@ final class ServerSession implements Link.Listener {
 
   /** The ranges sent before the next report's reply cover what all depots accepted before this. */
   private long completeMillis;
+
+  /** Present from the start of a round until the device's first report. */
+  private OptionalLong unreportedSinceUptimeMillis = OptionalLong.empty();
 
   private boolean acceptsPushes;
   private boolean isWatching;
@@ -96,6 +100,7 @@ final class ServerSession implements Link.Listener {
           digest -> link.send(Message.newBuilder().setDigest(digest)));
       return;
     }
+    unreportedSinceUptimeMillis = OptionalLong.of(services.getClock().getUptime().millis());
     completeMillis = depot.getGossip().computeCompleteMillis();
     VersionVector heads = getServedHeads();
     isPushOnly = isBelowFeatureLevel();
@@ -258,6 +263,10 @@ final class ServerSession implements Link.Listener {
   public void onClose(@Nullable RuntimeException failure) {
     depot.removeDevice(this);
     depot.logSessionEnd(link, failure);
+    unreportedSinceUptimeMillis.ifPresent(
+        startMillis ->
+            depot.recordInterruptedRound(
+                link.getPeer().siteId(), services.getClock().getUptime().millis() - startMillis));
   }
 
   private boolean isBelowFeatureLevel() {
@@ -365,10 +374,13 @@ final class ServerSession implements Link.Listener {
   }
 
   private void receiveReport(Message message) {
+    unreportedSinceUptimeMillis = OptionalLong.empty();
     Report report = message.getReport();
     int siteId = link.getPeer().siteId();
     Status.Builder status =
-        copyStatus(report.getStatus()).setRelease(link.getPeerVersion().release());
+        copyStatus(report.getStatus())
+            .setRelease(link.getPeerVersion().release())
+            .setIsWatching(isWatching);
     if (isPushOnly) {
       upgradeRequest =
           Text.format(
@@ -432,6 +444,9 @@ final class ServerSession implements Link.Listener {
             .setProblem(PeerText.sanitizeText(status.getProblem()));
     if (status.hasOldestUnsentMillis()) {
       copy.setOldestUnsentMillis(status.getOldestUnsentMillis());
+    }
+    if (status.hasHasFileWarning()) {
+      copy.setHasFileWarning(status.getHasFileWarning());
     }
     return status.hasPinnedVersion() ? copy.setPinnedVersion(status.getPinnedVersion()) : copy;
   }

@@ -15,6 +15,8 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
    * @param unreachableDepotIds of a depot: the neighbors that it fails to connect to
    * @param oldestUnsentMillis the site's time of its oldest unsent edit; 0 if that is unknown, null
    *     if it has none
+   * @param isWatching whether it stayed connected, so that it can have synced since this report
+   * @param hasFileWarning whether it has a warning about its rows or credentials
    */
   public record Sync(
       long epochMillis,
@@ -30,7 +32,9 @@ public record SiteStatus(int siteId, @Nullable Sync lastSync, @Nullable ClockRef
       String release,
       List<Integer> unreachableDepotIds,
       long conflictCount,
-      @Nullable Long oldestUnsentMillis) {}
+      @Nullable Long oldestUnsentMillis,
+      boolean isWatching,
+      boolean hasFileWarning) {}
 
   /**
    * The site's last refusal for clock skew. It is over if {@code lastSync} is later.

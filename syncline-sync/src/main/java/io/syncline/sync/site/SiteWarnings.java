@@ -26,14 +26,16 @@ public final class SiteWarnings {
     } catch (IOException e) {
       warnings.add("cannot check for the unsent edits that a restore has deferred: " + e);
     }
-    warnings.addAll(
-        FileWarnings.listWarnings(
-            replica.getDatabase(),
-            replica.getSchema().getCatalog(),
-            site.getClock().getEpochMillis()));
+    warnings.addAll(listFileWarnings(site, replica));
     warnings.addAll(TriggerFailureLog.listWarnings(replica.getDatabase()));
     createViolationReview(replica).findWarning().ifPresent(warnings::add);
     return warnings;
+  }
+
+  /** Returns the warnings about differing or repaired rows, and about a second copy of the site. */
+  public static List<String> listFileWarnings(Site site, Replica replica) {
+    return FileWarnings.listWarnings(
+        replica.getDatabase(), replica.getSchema().getCatalog(), site.getClock().getEpochMillis());
   }
 
   public static ViolationReview createViolationReview(Replica replica) {

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,47 @@ class RoundRecordsTest {
   @AfterEach
   void closeLog() {
     log.close();
+  }
+
+  @Test
+  void boundsTheDurationsOfOmittedRoundsInAnyPeriod() {
+    SplittableRandom random = new SplittableRandom(1);
+    int omittedCount = 0;
+    for (int historyIndex = 0; historyIndex < 2000; historyIndex++) {
+      long spanMillis = 60_000L << random.nextInt(16);
+      List<Round> rounds =
+          random
+              .longs(random.nextInt(1, 60), START_MILLIS, START_MILLIS + spanMillis)
+              .mapToObj(
+                  millis -> new Round(millis, random.nextInt(9000), DEPOT_ID, random.nextBoolean()))
+              .toList();
+      RoundHistory history = RoundHistory.selectRounds(1, rounds);
+      assertThat(RoundHistory.decodeColumns(1, history.encodeColumns())).isEqualTo(history);
+      long fromMillis = START_MILLIS + random.nextLong(spanMillis);
+      long toMillis = fromMillis + random.nextLong(spanMillis);
+      for (Round round : rounds) {
+        if (round.startMillis() >= fromMillis
+            && round.startMillis() < toMillis
+            && !history.rounds().contains(round)) {
+          omittedCount++;
+          assertThat(history.getMaxOmittedDurationMillis(fromMillis, toMillis))
+              .isGreaterThanOrEqualTo(round.durationMillis());
+        }
+      }
+    }
+    assertThat(omittedCount).isPositive();
+  }
+
+  @Test
+  void omitsInterruptedConnectionOfCompletedRound() {
+    Round complete = new Round(START_MILLIS, 5000, DEPOT_ID);
+    Round firstConnection = new Round(START_MILLIS + 100, 1000, DEPOT_ID, true);
+    Round interrupted = new Round(START_MILLIS + 6000, 1000, DEPOT_ID, true);
+    RoundHistory history =
+        RoundHistory.selectRounds(1, List.of(complete, firstConnection, interrupted));
+    assertThat(history.streamDistinctRounds()).containsExactly(complete, interrupted);
+    assertThat(history.isInterruptedAfter(START_MILLIS + 5000)).isTrue();
+    assertThat(history.isInterruptedAfter(START_MILLIS + 7000)).isFalse();
   }
 
   @Test
