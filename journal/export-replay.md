@@ -24,13 +24,25 @@ These were reasoned, not measured.
 ## What a replay can decide
 
 The first version took every stored timestamp for the time of a user's write, and let a DELETE yield to a later UPDATE. Both were wrong: a timestamp can be that of a
-replay on another site, and a DELETE is often half of a key change or the root of a cascade. Now the rules are the merge's, and a write is omitted only for one whose
-original time is known: the site's own, or one in `local_replayed_write`. Against another site's write the script wins, as in 0.4.0, and the replaced value is printed.
+replay on another site, and a DELETE is often half of a key change or the root of a cascade. The second version therefore let the script win against every other site, which lost their later values.
 
-Keeping that write too needs a replicated original time, or a mark on replayed writes. Either changes the sent format, and neither was tried.
+Now the rules are the merge's, and every site can tell a replayed write from a user's. These ways to replicate that were reasoned:
+
+| Option | Outcome |
+|---|---|
+| Seal replayed edits with their original clocks | Rejected. The clocks of one author's chain must increase, and collection, comparison and conflict detection rely on that |
+| Put the original clock into the write's replaced time | Rejected. The author of each overwritten value would list a false conflict |
+| A new field in batches and row clocks | Rejected. It needs feature level 5, so an upgrading fleet would keep the bug |
+| Reserve 256 counter values of each millisecond for replayed edits | Chosen. It changes no sent format. An outbox record marks the edit |
+
+## UNIQUE
+
+A kept later value can collide with a script's value. Omitting that statement split key changes, and failing recovered nothing. The replay's connection now has the private schema
+of a merge for UNIQUE (`ReplaySchema`), so it stores the duplicate and needs no temporary values.
 
 ## What remains
 
-Another site's later write is replaced (`export_overwrites_newer_value.py`). SQL cannot store a UNIQUE duplicate, so such a statement is omitted and printed.
+The mark has no original time, so two scripts that write one value on two sites are not ordered. The second wins and prints the replaced value; running the first on that site too
+restores the order. Release 0.4.0 can use a reserved counter, in a statement of over 49,152 rows or just after a replay, and such a write is replaced and printed as well. Its own replays count as users' writes.
 Statements that ran only at headquarters are not repeated for the replayed rows; the replay names the migration. A site that has collected a timestamp cannot
 tell which write is later, and prints the value that it replaced.

@@ -6,9 +6,9 @@
 
 **Cause.** The script's statements were new edits, without their times.
 
-**Fix.** Partial: the site's own later writes stay. Another site's is replaced and printed, so the script still fails. Keeping it
-[dropped later edits](replay-on-second-site-drops-later-edit.md), and was undone. See [replaying exports](../export-replay.md).
+**Fix.** `syncline sql` compares each edit's time with the row's timestamps. A first version [dropped later edits](replay-on-second-site-drops-later-edit.md), because it took another
+site's replay for a later write, and was undone. A replayed edit now has a reserved counter in its timestamp. See [replaying exports](../export-replay.md).
 
-**Cost.** `syncline sql` reads each row's timestamps, and creates `local_replayed_write`.
+**Cost.** `syncline sql` reads each row's timestamps, creates `local_replayed_write`, and adds one outbox record to each edit.
 
 **Tests.** `ExportReplayTest`, which compares generated replays with a merge; `export_overwrites_newer_value.py`.

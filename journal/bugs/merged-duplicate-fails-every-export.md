@@ -6,8 +6,8 @@
 
 **Cause.** It had both authors' rows, and only a merge can store a duplicate.
 
-**Fix.** A script with several authors says so. Its replay omits a statement that violates UNIQUE, and prints the values.
+**Fix.** At first the replay omitted the statement. It now [stores the duplicate](replay-fails-on-unique-value.md).
 
-**Cost.** The operator must enter the omitted row with another value.
+**Cost.** The row is a listed violation.
 
-**Tests.** `ExportReplayTest.reportsMergedDuplicateAndAppliesOtherEdits`; `merged_duplicate_fails_every_export.py`.
+**Tests.** `ExportReplayTest.storesAndReportsMergedDuplicate`; `merged_duplicate_fails_every_export.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** A replayed write has a new timestamp, and only its own site knows the original.
 
-**Fix.** Another site's timestamp no longer makes a replay omit a write. The replaced value is printed.
+**Fix.** At first no timestamp of another site made a replay omit a write, which [replaced later values](export-overwrites-newer-value.md) again. Now that holds only for the marked timestamp of a replay.
 
-**Cost.** [Another site's later write is replaced](export-overwrites-newer-value.md) again, as in 0.4.0.
+**Cost.** None.
 
-**Tests.** `ExportReplayTest.reportsReplacedValueOfAnotherSite`; `replay_on_second_site_drops_later_edit.py`.
+**Tests.** `ExportReplayTest.keepsLaterValuesOfAnotherSiteAfterItsReplay`; `replay_on_second_site_drops_later_edit.py`.

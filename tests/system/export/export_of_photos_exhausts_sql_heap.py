@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """R6: `syncline sql` runs the script that `export` wrote for a revoked laptop, with the default heap.
 
-Trigger: the unsent edits are PHOTO_COUNT photos of 4 MB, each in its own transaction. The control's photos have 40 kB.
+Trigger: the unsent edits are PHOTO_COUNT photos of 4 MB, each in its own transaction, and one of nearly the largest size.
+The control's photos have 40 kB.
 """
 
 import os
@@ -22,6 +23,7 @@ def replay_export(fleet: Fleet, is_control: bool) -> None:
     fleet.add_devices("old", "new")
     for key in range(PHOTO_COUNT):
         fleet.execute_sql("old", f"INSERT INTO photo VALUES ({key}, randomblob({40_000 if is_control else 4_000_000}))")
+    fleet.execute_sql("old", f"INSERT INTO photo VALUES (-2, randomblob({40_000 if is_control else 33_000_000}))")
     fleet.run_command("revoke", "hq", "old")
     script_file = fleet.root / "unsent.sql"
     fleet.run_command("export", "old", script_file)

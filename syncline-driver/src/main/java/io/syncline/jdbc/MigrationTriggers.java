@@ -1,18 +1,15 @@
 package io.syncline.jdbc;
 
+import io.syncline.storage.capture.ReplaySchema;
 import java.sql.SQLException;
 import org.sqlite.core.DB;
 
 /** Removes migrations' triggers from one connection's parsed schema. The file does not change. */
 final class MigrationTriggers {
   private static final String LOAD_WITHOUT_TRIGGERS_SQL =
-      """
-      PRAGMA writable_schema = ON;
-      DELETE FROM main.sqlite_schema WHERE type = 'trigger'
-        AND name NOT GLOB '_syncline_*' AND lower(name) NOT GLOB 'local_*'
-        AND lower(tbl_name) IN (SELECT lower(tbl_name) FROM main.sqlite_schema WHERE name GLOB '_syncline_*');
-      PRAGMA writable_schema = RESET;
-      SELECT 1 FROM main._syncline_meta LIMIT 1""";
+      "PRAGMA writable_schema = ON;"
+          + ReplaySchema.DELETE_MIGRATION_TRIGGERS_SQL
+          + "; PRAGMA writable_schema = RESET; SELECT 1 FROM main._syncline_meta LIMIT 1";
 
   private MigrationTriggers() {}
 

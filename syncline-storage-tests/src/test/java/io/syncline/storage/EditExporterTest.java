@@ -73,8 +73,8 @@ class EditExporterTest {
                 .queryList(
                     "SELECT concat_ws(' ', id, note, code) FROM job ORDER BY id",
                     row -> row.getString(0)))
-        .containsExactly("1 later wins", "2 later b", "3 later");
-    assertThat(omittedWriteCount).hasValue(4);
+        .containsExactly("1 later wins", "3 later");
+    assertThat(omittedWriteCount).hasValue(3);
     assertThat(script.toString())
         .contains("-- Not repeated: note = 'older'", "the other site has 'later'");
   }

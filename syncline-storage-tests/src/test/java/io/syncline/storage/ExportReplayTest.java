@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replay of exports gives the rows that a merge of their edits gives, in any order. */
@@ -56,30 +55,22 @@ class ExportReplayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1, false",
-    "2, false",
-    "3, false",
-    "4, true",
-    "5, true",
-    "6, true",
-    "7, false",
-    "8, true"
-  })
-  void matchesMergeOfTheSameEdits(long seed, boolean isConverted) throws SQLException {
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void matchesMergeOfTheSameEdits(long seed) throws SQLException {
+    boolean isConverted = seed % 2 == 0;
     Random random = new Random(seed);
     Replica merged = fleet.joinFrom(target);
-    // A row that two sites move must not become a UNIQUE duplicate, which only a merge can store.
-    mergeIntoAll(fleet.commitBatch(target, "UPDATE job SET code = NULL"), merged, ana, ben);
+    Replica office = fleet.joinFrom(target);
     if (isConverted) {
       fleet.publishMigration(CONVERSION_SQL);
-      List.of(target, merged).forEach(fleet::applyMigrations);
+      List.of(target, office, merged).forEach(fleet::applyMigrations);
     }
-    List<Replica> sites = List.of(target, ana, ben);
-    for (int step = 0; step < 24; step++) {
+    List<String> history = new ArrayList<>();
+    List<Replica> sites = List.of(target, office, ana, ben);
+    for (int step = 0; step < 32; step++) {
       int siteIndex = random.nextInt(sites.size());
       Replica site = sites.get(siteIndex);
-      String noteName = isConverted && siteIndex == 0 ? "remark" : "note";
+      String noteName = isConverted && siteIndex < 2 ? "remark" : "note";
       List<String> templates =
           List.of(
               "UPDATE job SET price = %2$d WHERE id = %1$d",
@@ -89,17 +80,19 @@ class ExportReplayTest {
               "INSERT OR IGNORE INTO job(id, price) VALUES (%4$d, %2$d)",
               "DELETE FROM job WHERE id = %4$d",
               "DELETE FROM job WHERE id = %1$d AND id <= 3",
-              "UPDATE job SET id = %2$d WHERE id = %1$d AND id <= 3 AND code IS NULL",
+              "UPDATE job SET id = %2$d WHERE id = %1$d AND id <= 3",
+              "UPDATE OR REPLACE job SET code = char(97 + %2$d %% 4) WHERE id = %1$d AND id <= 3",
               "UPDATE job SET low = %2$d, high = %2$d + 1 WHERE id = %1$d",
               "UPDATE job SET low = high - 1 WHERE id = %1$d");
-      fleet.executeSql(
-          site,
+      String sql =
           Text.format(
               templates.get(random.nextInt(templates.size())),
               1 + random.nextInt(5),
               100 + step,
               noteName,
-              10 + siteIndex));
+              10 + siteIndex);
+      history.add(siteIndex + ": " + sql);
+      fleet.executeSql(site, sql);
       if (random.nextInt(6) == 0) {
         site.sealEdits();
       }
@@ -111,12 +104,17 @@ class ExportReplayTest {
       site.sealEdits();
       mergeBatches(merged, site.getSealedBatches().listBatches(0, 100).toArray(Batch[]::new));
     }
+    mergeBatches(target, office.getSealedBatches().listBatches(0, 100).toArray(Batch[]::new));
 
     for (String script : scripts) {
       replayScript(script);
     }
 
-    assertThat(queryRows(target, SELECT_JOBS_SQL)).isEqualTo(queryRows(merged, SELECT_JOBS_SQL));
+    assertThat(queryRows(target, SELECT_JOBS_SQL))
+        .as("%s", history)
+        .isEqualTo(queryRows(merged, SELECT_JOBS_SQL));
+    assertThat(queryRows(target, "PRAGMA integrity_check"))
+        .isEqualTo(queryRows(merged, "PRAGMA integrity_check"));
   }
 
   @ParameterizedTest
@@ -144,7 +142,7 @@ class ExportReplayTest {
         .satisfiesExactlyInAnyOrder(
             warning -> assertThat(warning).contains("price = 50", "later value 80"),
             warning -> assertThat(warning).contains("the DELETE", "replaced price = 81"),
-            warning -> assertThat(warning).contains("price = 51", "deleted the row"));
+            warning -> assertThat(warning).contains("price = 51", "deleted later"));
   }
 
   @Test
@@ -221,46 +219,74 @@ class ExportReplayTest {
   }
 
   @Test
-  void failsInsteadOfOmittingInsertOfKeyChange() {
+  void storesKeyChangeThatCollidesWithLaterUniqueValue() throws SQLException {
     fleet.executeSql(
         ana,
         "UPDATE job SET price = 11 WHERE id = 2; UPDATE job SET id = 7, code = 'x' WHERE id = 1");
     fleet.executeSql(target, "UPDATE job SET price = 12, code = 'x' WHERE id = 2");
 
-    assertThatThrownBy(() -> replayScript(exportEdits(ana))).hasMessageContaining("UNIQUE");
-    assertThat(queryRows(target, "SELECT code FROM job WHERE id = 1")).containsExactly("'a'");
+    assertThat(replayScript(exportEdits(ana))).anyMatch(warning -> warning.contains("UNIQUE"));
+    assertThat(queryRows(target, "SELECT id FROM job WHERE code = 'x' ORDER BY id"))
+        .containsExactly("2", "7");
+    assertThat(queryRows(target, "SELECT id FROM job WHERE id = 1")).isEmpty();
+    assertThatThrownBy(() -> fleet.executeSql(target, "UPDATE job SET code = 'x' WHERE id = 3"))
+        .hasMessageContaining("UNIQUE");
   }
 
   @Test
-  void reportsReplacedValueOfAnotherSite() throws SQLException {
+  void keepsLaterValueOfAnotherSite() throws SQLException {
     fleet.executeSql(ana, "UPDATE job SET price = 50 WHERE id = 1");
     mergeBatches(target, fleet.commitBatch(ben, "UPDATE job SET price = 80 WHERE id = 1"));
 
     assertThat(replayScript(exportEdits(ana)))
         .singleElement()
         .asString()
-        .contains("price = 50", "replaced price = 80");
+        .contains("price = 50", "later value 80");
+    assertThat(queryRows(target, "SELECT price FROM job WHERE id = 1")).containsExactly("80");
+  }
+
+  /** An edit that directly follows a replay is not marked as one. */
+  @Test
+  void keepsLaterValuesOfAnotherSiteAfterItsReplay() throws SQLException {
+    Replica office = fleet.joinFrom(target);
+    fleet.executeSql(ana, "UPDATE job SET price = 50 WHERE id = 1");
+    fleet.executeSql(ben, "UPDATE job SET price = 60 WHERE id <= 2");
+    replayScript(office, exportEdits(ana));
+    mergeBatches(target, fleet.commitBatch(office, "UPDATE job SET price = 80 WHERE id = 2"));
+
+    replayScript(exportEdits(ben));
+
+    assertThat(queryRows(target, "SELECT price FROM job ORDER BY id"))
+        .containsExactly("60", "80", "30");
   }
 
   @Test
-  void reportsMergedDuplicateAndAppliesOtherEdits() throws SQLException {
+  void reportsReplacedReplayOfAnotherSiteAndOrdersItsScript() throws SQLException {
+    Replica office = fleet.joinFrom(target);
+    fleet.executeSql(ana, "UPDATE job SET price = 50 WHERE id = 1");
+    fleet.executeSql(ben, "UPDATE job SET price = 80 WHERE id = 1");
+    replayScript(office, exportEdits(ben));
+    office.sealEdits();
+    mergeBatches(target, office.getSealedBatches().listBatches(0, 100).toArray(Batch[]::new));
+
+    assertThat(replayScript(exportEdits(ana)))
+        .singleElement()
+        .asString()
+        .contains("price = 50", "replaced price = 80");
+    assertThat(replayScript(exportEdits(ben))).isEmpty();
+    assertThat(queryRows(target, "SELECT price FROM job WHERE id = 1")).containsExactly("80");
+  }
+
+  @Test
+  void storesAndReportsMergedDuplicate() throws SQLException {
     fleet.commitBatch(ben, "INSERT INTO job(id, code) VALUES (4, 'd'), (6, 'f')");
     mergeBatches(ben, fleet.commitBatch(ana, "INSERT INTO job(id, code) VALUES (5, 'd')"));
     StringWriter script = new StringWriter();
     EditExporter.exportMissingEdits(ben, target, new PrintWriter(script), () -> {});
 
-    assertThat(replayScript(script.toString()))
-        .singleElement()
-        .asString()
-        .contains("code = 'd'", "UNIQUE");
+    assertThat(replayScript(script.toString())).singleElement().asString().contains("UNIQUE");
     assertThat(queryRows(target, "SELECT id FROM job WHERE id > 3 ORDER BY id"))
-        .containsExactly("4", "6");
-  }
-
-  private static void mergeIntoAll(Batch batch, Replica... sites) {
-    for (Replica site : sites) {
-      mergeBatches(site, batch);
-    }
+        .containsExactly("4", "5", "6");
   }
 
   /** Throws the exception type of a JDBC connection. */
@@ -280,13 +306,22 @@ class ExportReplayTest {
 
   /** Runs {@code script} on the target as {@code syncline sql} does, and returns the warnings. */
   private List<String> replayScript(String script) throws SQLException {
+    return replayScript(target, script);
+  }
+
+  private List<String> replayScript(Replica site, String script) throws SQLException {
     List<String> statements =
         SqlScript.splitStatements(script).stream().map(SqlStatement::getSql).toList();
-    try (Database database = Database.open(target.getDatabase().getFile(), fleet);
+    try (Database database = Database.open(site.getDatabase().getFile(), fleet);
         ExportReplay replay =
-            new ExportReplay(target, statements.get(0), sql -> executeUpdate(database, sql))) {
+            new ExportReplay(
+                site,
+                statements.get(0),
+                database.getConnection(),
+                sql -> executeUpdate(database, sql))) {
       for (String sql : statements) {
         if (!replay.tryReplayStatement(sql)) {
+          replay.finishWrites();
           database.executeScript(sql);
         }
       }

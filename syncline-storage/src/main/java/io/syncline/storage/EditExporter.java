@@ -64,11 +64,11 @@ public final class EditExporter {
   /** Makes {@code syncline sql} skip migrations' triggers in the transaction. SQLite ignores it. */
   public static final String SKIP_TRIGGERS_SQL = "PRAGMA syncline_skip_migration_triggers";
 
-  /** Precedes the edits of a script that has several authors, whose UNIQUE values can collide. */
-  static final String MULTIPLE_AUTHORS_SQL = "PRAGMA syncline_multiple_authors";
-
   /** The start of a statement that writes temporary values. */
-  static final String TEMPORARY_UPDATE_PREFIX = "UPDATE OR IGNORE /* temporary */ ";
+  private static final String TEMPORARY_UPDATE_PREFIX = "UPDATE OR IGNORE /* temporary */ ";
+
+  private static final String TEMPORARY_PRAGMA_PREFIX =
+      "PRAGMA /* temporary */ ignore_check_constraints = ";
 
   private static final int MAX_DELAYED_EDIT_COUNT = 1_000;
 
@@ -112,7 +112,7 @@ public final class EditExporter {
     this.output = output;
     catalog = replica.getSchema().getCatalog();
     literals = new SqlLiterals(replica.getDatabase());
-    statements = new ExportStatements(literals);
+    statements = new ExportStatements(literals::formatValue);
   }
 
   /**
@@ -211,15 +211,17 @@ public final class EditExporter {
     return exporter.exportBatchesAndOutbox(
         consumer -> {
           ForeignWrites.forEachMissingWrite(abandoned, kept, exporter::addForeignEdit);
-          if (!exporter.pendingWinners.isEmpty()) {
-            output.print(MULTIPLE_AUTHORS_SQL + ";\n");
-          }
           // The site has deleted its oldest batches, but keeps the row clocks of its own writes.
           BatchReconstruction.encodeOwnWrites(
               abandoned.getSchema(), kept.getSchema(), deletedHead.maxClock(), consumer);
           batches.forEach(consumer);
         },
         batch -> true);
+  }
+
+  /** Returns whether {@code sql} only serves a client that enforces UNIQUE for each statement. */
+  static boolean isTemporaryValueStatement(String sql) {
+    return sql.startsWith(TEMPORARY_UPDATE_PREFIX) || sql.startsWith(TEMPORARY_PRAGMA_PREFIX);
   }
 
   private void addForeignEdit(Table table, RowState change) {
@@ -491,7 +493,7 @@ public final class EditExporter {
                 "iif(typeof(%s) = 'blob', randomblob(16), abs(random() / 1024))", quoteName(column))
             : "NULL";
     writeComment("Temporary values, which the later statements for these rows overwrite:");
-    writeStatement("PRAGMA ignore_check_constraints = ON;", table.isDropped());
+    writeStatement(TEMPORARY_PRAGMA_PREFIX + "ON;", table.isDropped());
     for (Iterator<RowState> remaining = rows.iterator(); remaining.hasNext(); ) {
       StringJoiner keys = new StringJoiner(", ");
       while (remaining.hasNext() && keys.length() < MAX_CONDITION_LENGTH) {
@@ -512,7 +514,7 @@ public final class EditExporter {
               valueCondition),
           table.isDropped());
     }
-    writeStatement("PRAGMA ignore_check_constraints = OFF;", table.isDropped());
+    writeStatement(TEMPORARY_PRAGMA_PREFIX + "OFF;", table.isDropped());
   }
 
   private void writeEdit(TableEdit edit) {

@@ -1,5 +1,6 @@
 package io.syncline.storage;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
@@ -13,29 +14,35 @@ import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.Statement;
 import io.syncline.storage.ExportedEdit.Kind;
+import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.capture.ReplaySchema;
 import io.syncline.storage.integrity.RowReference;
+import io.syncline.storage.outbox.ReplayMarker;
 import io.syncline.storage.row.GarbageCollectionHorizon;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the statements of an {@link EditExporter} script as a merge would apply their edits: a later
- * write of this site stays, and a value passes through the migrations that its author lacked. The
- * order against another site's write is unknown, since that can be a replay with a new timestamp,
- * so the script's write applies. Each omitted write and each replaced later value is reported.
+ * write stays, a value passes through the migrations that its author lacked, and no constraint
+ * rejects a row. Only the order against a replay on another site is unknown, and the script's write
+ * then applies. Each omitted write and each replaced value that can be later is reported.
  *
  * <p>The script runs on another connection, which holds the write lock. So the replica shows the
  * rows as they were before the script.
@@ -47,11 +54,15 @@ public final class ExportReplay implements AutoCloseable {
     long executeUpdate(String sql) throws SQLException;
   }
 
+  private static final int MAX_LITERAL_BYTES = 1 << 20;
+  private static final String LARGE_VALUE_TABLE = "temp.replayed_large_value";
+  private static final Pattern BLOB_LITERAL = Pattern.compile("[xX]'(?:\\p{XDigit}{2})*+'");
   private static final Value ROW_EXISTS = Value.ofInteger(1);
   private static final Value ROW_IS_ABSENT = Value.ofInteger(0);
 
   private final Replica replica;
   private final ExportedSchema exported;
+  private final Connection connection;
   private final StatementRunner runner;
   private final SqlLiterals literals;
   private final ExportStatements statements;
@@ -63,39 +74,41 @@ public final class ExportReplay implements AutoCloseable {
   /** The later values that DELETEs have removed, unless the script inserts the row again. */
   private final Map<RowReference, List<String>> deletedRowWarnings = new LinkedHashMap<>();
 
-  /** The values that the script has written to the rows of {@link #writtenInputs}. */
-  private final Map<RowReference, Map<Column, Value>> convertedValues = new HashMap<>();
-
   /** The cells that the script has written to the inputs of conversions. */
   private final Map<RowReference, RowState> writtenInputs = new HashMap<>();
 
+  private final Set<RowReference> deletedRows = new HashSet<>();
   private final Set<Integer> writtenTableIds = new HashSet<>();
 
-  /**
-   * By table id, the milliseconds of the DELETEs. A key change or a REPLACE inserts in the same.
-   */
-  private final Map<Integer, Set<Long>> deleteMillisByTableId = new HashMap<>();
-
   private @Nullable Target target;
-
-  /** Whether the rows combine several authors' values, so that no author has checked UNIQUE. */
-  private boolean hasMultipleAuthors;
-
+  private @Nullable Writer writer;
+  private int largeValueCount;
   private long nextInputClock = Long.MAX_VALUE / 2;
 
   /** What is read once the script has the write lock. */
   private record Target(ExportTranslator translator, CurrentRows rows, long horizonClock) {}
 
-  /** Starts at the statement {@code pragmaSql}, before the script's transaction. */
-  public ExportReplay(Replica replica, String pragmaSql, StatementRunner runner)
+  /** The script's connection, while its {@code schema} is loaded. */
+  private record Writer(Database database, ReplaySchema schema) {}
+
+  /**
+   * Starts at the statement {@code pragmaSql}, before the script's transaction.
+   *
+   * @param runner runs statements on {@code connection}
+   */
+  public ExportReplay(
+      Replica replica, String pragmaSql, Connection connection, StatementRunner runner)
       throws SQLException {
     this.replica = replica;
+    this.connection = connection;
     this.runner = runner;
     exported = new ExportedSchema(pragmaSql);
     literals = new SqlLiterals(replica.getDatabase());
-    statements = new ExportStatements(literals);
+    statements = new ExportStatements(this::formatStoredValue);
     replica.getDatabase().removeSqlLengthLimit();
     runner.executeUpdate(ReplayedWrites.CREATE_TABLE_SQL);
+    runner.executeUpdate(
+        "CREATE TABLE IF NOT EXISTS " + LARGE_VALUE_TABLE + "(id INTEGER PRIMARY KEY, value)");
   }
 
   /** Returns whether {@code sql} is the statement at which a replay starts. */
@@ -103,18 +116,13 @@ public final class ExportReplay implements AutoCloseable {
     return sql.startsWith(ExportedSchema.PRAGMA_PREFIX);
   }
 
-  /** Returns false, and runs nothing, unless {@code sql} is a statement that export generates. */
+  /**
+   * Returns false, and runs nothing, unless {@code sql} is a statement that export generates. The
+   * caller then calls {@link #finishWrites} before it runs the statement.
+   */
   public boolean tryReplayStatement(String sql) throws SQLException {
-    if (sql.startsWith(EditExporter.MULTIPLE_AUTHORS_SQL)) {
-      hasMultipleAuthors = true;
-      return true;
-    }
-    if (sql.startsWith(EditExporter.TEMPORARY_UPDATE_PREFIX)) {
-      Optional<String> translated = getTarget().translator.translateIdentifiers(sql);
-      if (translated.isPresent()) {
-        runner.executeUpdate(translated.get());
-      }
-      return true;
+    if (EditExporter.isTemporaryValueStatement(sql)) {
+      return true; // No UNIQUE constraint is enforced.
     }
     Optional<ExportedEdit> edit = ExportedEdit.parseStatement(sql);
     if (edit.isPresent()) {
@@ -123,16 +131,68 @@ public final class ExportReplay implements AutoCloseable {
     return edit.isPresent();
   }
 
+  /**
+   * Enforces UNIQUE again, as the transaction needs before it commits. Returns whether that has
+   * reloaded the connection's schema, with all its triggers.
+   */
+  public boolean finishWrites() {
+    Writer finished = writer;
+    if (finished == null) {
+      return false;
+    }
+    if (finished.schema.finishWrites()) {
+      warnings.add("the script has stored UNIQUE duplicates; see 'syncline violations'");
+    }
+    finished.database.closeStatements();
+    writer = null;
+    return true;
+  }
+
+  /** Runs {@code sql}, which writes at most one row, and returns the number of changed rows. */
+  private long executeEdit(String sql) throws SQLException {
+    Database database = getWriter().database;
+    long sequence = database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE);
+    long rowCount = runner.executeUpdate(sql);
+    ReplayMarker.appendMarker(database, sequence);
+    if (largeValueCount > 0) {
+      database.execute("DELETE FROM " + LARGE_VALUE_TABLE);
+      largeValueCount = 0;
+    }
+    return rowCount;
+  }
+
+  private Writer getWriter() {
+    if (writer == null) {
+      Database database =
+          Database.joinTransaction(replica.getDatabase().getFile(), connection)
+              .orElseThrow(
+                  () ->
+                      new SynclineException(
+                          "the statements of an export need a transaction; restore the script's BEGIN IMMEDIATE"));
+      writer = new Writer(database, new ReplaySchema(database, replica.getSchema().getCatalog()));
+    }
+    return writer;
+  }
+
+  /**
+   * The copies of a large literal would exceed the heap, so the next edit reads it from a table.
+   */
+  private String formatStoredValue(Value value) {
+    if (value.getByteCount() <= MAX_LITERAL_BYTES) {
+      return literals.formatValue(value);
+    }
+    getWriter()
+        .database
+        .execute("REPLACE INTO " + LARGE_VALUE_TABLE + " VALUES (?, ?)", ++largeValueCount, value);
+    return Text.format("(SELECT value FROM %s WHERE id = %d)", LARGE_VALUE_TABLE, largeValueCount);
+  }
+
   /** Describes each write that was omitted, or that can have replaced a later one. */
   public List<String> listWarnings() {
     return Stream.of(List.of(warnings), missingRowWarnings.values(), deletedRowWarnings.values())
         .flatMap(Collection::stream)
         .flatMap(List::stream)
         .toList();
-  }
-
-  private static boolean isViolation(SQLException exception, String constraintKind) {
-    return String.valueOf(exception.getMessage()).contains(constraintKind + " constraint failed");
   }
 
   private Target getTarget() {
@@ -150,6 +210,9 @@ public final class ExportReplay implements AutoCloseable {
   }
 
   private Value evaluateExpression(String sql) {
+    if (BLOB_LITERAL.matcher(sql).matches()) { // SQLite would need two more copies of the text.
+      return Value.ofBlob(HexFormat.of().parseHex(sql, 2, sql.length() - 1));
+    }
     try (Statement query = replica.getDatabase().prepare("SELECT " + sql)) {
       query.step();
       return query.getValue(0);
@@ -245,10 +308,10 @@ public final class ExportReplay implements AutoCloseable {
         replayDelete(isSuperseded, isReplayed);
       } else if (isSuperseded && !stored.isVisible()) {
         if (!isReplayed) {
-          warnings.add(describeOmission(describeValues(), "this site has deleted the row since"));
+          warnings.add(describeOmission(describeValues(), "the row was deleted later"));
         }
-      } else if (!tryReplayValues()) {
-        return;
+      } else {
+        replayValues();
       }
       if (edit.kind() == Kind.INSERT && !isSuperseded) {
         replayed.addEntry(ReplayedWrites.ROW_COLUMN_ID, ROW_EXISTS, edit.clock());
@@ -261,60 +324,41 @@ public final class ExportReplay implements AutoCloseable {
 
     /** As in a merge, a DELETE loses only to a later INSERT. */
     private void replayDelete(boolean isSuperseded, boolean isReplayed) throws SQLException {
-      if (!stored.isVisible() || !isSuperseded) {
-        deletedRowWarnings.put(
-            reference,
-            stored.cells().stream()
-                .filter(cell -> stored.isVisible() && cell.value() != null)
-                .filter(
-                    cell ->
-                        findWriteClock(cell) > edit.clock()
-                            || replayed.isLaterRemoteWrite(cell.timestamp(), edit.clock()))
-                .map(cell -> describeReplacement("the DELETE", cell))
-                .toList());
-        deletedRowWarnings.remove(reference, List.of());
-        convertedValues.remove(reference);
-        if (stored.isVisible()) {
-          deleteMillisByTableId
-              .computeIfAbsent(table.getId(), id -> new HashSet<>())
-              .add(Timestamp.toEpochMillis(edit.clock()));
-        }
-        runner.executeUpdate(statements.formatDelete(table, key));
-        writtenInputs.remove(reference);
-        missingRowWarnings.remove(reference);
-        if (!isSuperseded) {
-          replayed.addEntry(ReplayedWrites.ROW_COLUMN_ID, ROW_IS_ABSENT, edit.clock());
+      if (stored.isVisible() && isSuperseded) {
+        if (!isReplayed) {
+          warnings.add(describeOmission("the DELETE", "the row was inserted later"));
         }
         return;
       }
-      if (!isReplayed) {
-        warnings.add(describeOmission("the DELETE", "this site has inserted the row since"));
-      }
-      hasMultipleAuthors = true;
-      restoreValues(table.getCellColumns());
-    }
-
-    /** The script can have given the {@code columns} temporary values. */
-    private void restoreValues(Collection<Column> columns) throws SQLException {
-      Map<Column, Value> previousValues = new LinkedHashMap<>();
-      columns.forEach(column -> previousValues.put(column, getPreviousValue(column)));
-      if (!previousValues.isEmpty()) {
-        executeWrite(statements.formatUpdate(table, key, previousValues));
+      deletedRowWarnings.put(
+          reference,
+          stored.cells().stream()
+              .filter(cell -> stored.isVisible() && cell.value() != null)
+              .filter(cell -> mayBeLaterWrite(cell, edit.clock()) || isUndated(cell, edit.clock()))
+              .map(cell -> describeReplacement("the DELETE", cell))
+              .toList());
+      deletedRowWarnings.remove(reference, List.of());
+      executeEdit(statements.formatDelete(table, key));
+      deletedRows.add(reference);
+      writtenInputs.remove(reference);
+      missingRowWarnings.remove(reference);
+      if (!isSuperseded) {
+        replayed.addEntry(ReplayedWrites.ROW_COLUMN_ID, ROW_IS_ABSENT, edit.clock());
       }
     }
 
     /** As in a merge, a row that violates a CHECK is stored. */
     private long executeWrite(String sql) throws SQLException {
       try {
-        return runner.executeUpdate(sql);
+        return executeEdit(sql);
       } catch (SQLException exception) {
-        if (!isViolation(exception, "CHECK")) {
+        if (!String.valueOf(exception.getMessage()).contains("CHECK constraint failed")) {
           throw exception;
         }
       }
       runner.executeUpdate("PRAGMA ignore_check_constraints = ON");
       try {
-        long rowCount = runner.executeUpdate(sql);
+        long rowCount = executeEdit(sql);
         warnings.add(
             Text.format(
                 "a statement for %s %s violated a CHECK, and was applied; see 'syncline violations'",
@@ -325,38 +369,10 @@ public final class ExportReplay implements AutoCloseable {
       }
     }
 
-    /** Returns false if it omits the statement. Only a merge can store a UNIQUE duplicate. */
-    private boolean tryReplayValues() throws SQLException {
-      int warningCount = warnings.size();
-      RowState previousInputs = writtenInputs.get(reference);
-      try {
-        replayValues();
-        return true;
-      } catch (SQLException exception) {
-        boolean replacesDeletedRow =
-            edit.kind() == Kind.INSERT
-                && deleteMillisByTableId
-                    .getOrDefault(table.getId(), Set.of())
-                    .contains(Timestamp.toEpochMillis(edit.clock()));
-        if (!hasMultipleAuthors || replacesDeletedRow || !isViolation(exception, "UNIQUE")) {
-          throw exception;
-        }
-      }
-      warnings.subList(warningCount, warnings.size()).clear();
-      warnings.add(describeOmission(describeValues(), "another row has one of its UNIQUE values"));
-      writtenInputs.compute(reference, (unused, inputs) -> previousInputs);
-      if (stored.isVisible()) {
-        restoreValues(
-            values.keySet().stream()
-                .flatMap(column -> translator.listAffectedColumns(table, column).stream())
-                .toList());
-      }
-      return false;
-    }
-
     private void replayValues() throws SQLException {
       Map<Column, Value> liveValues = new LinkedHashMap<>();
       Map<Column, Long> liveClocks = new LinkedHashMap<>();
+      Map<Column, Long> keptClocks = new LinkedHashMap<>();
       List<Cell> inputs = new ArrayList<>();
       Timestamp inputTime = new Timestamp(nextInputClock++, replica.getSiteId());
       values.forEach(
@@ -370,11 +386,10 @@ public final class ExportReplay implements AutoCloseable {
             Optional<Cell> winner = findLaterWrite(column, clock);
             if (winner.isPresent()) {
               reportLaterWrite(column, winner.get());
-              hasMultipleAuthors = true;
-              // The script can have given the column a temporary value.
-              affected.forEach(live -> liveValues.putIfAbsent(live, getPreviousValue(live)));
+              affected.forEach(
+                  live -> keptClocks.merge(live, findWriteClock(winner.get()), Math::max));
             } else {
-              reportLaterRemoteWrites(column, clock);
+              reportUnorderedWrites(column, clock);
               inputs.add(new Cell(column.id(), inputTime, value));
               affected.forEach(live -> liveClocks.merge(live, clock, Math::max));
             }
@@ -391,27 +406,43 @@ public final class ExportReplay implements AutoCloseable {
             reportUndatedValue(column, value, clock);
           });
       if (edit.kind() == Kind.INSERT) {
-        List<Column> updatedColumns =
-            edit.updatedNames().stream()
-                .flatMap(
-                    name -> translator.listAffectedColumns(table, resolveColumn(name)).stream())
-                .distinct()
-                .toList();
-        addConstantDerivations(liveValues);
-        executeWrite(statements.formatInsert(table, key, liveValues, updatedColumns));
-        deletedRowWarnings.remove(reference);
-        if (!stored.isVisible()) {
-          recordInsertedRow(liveValues, liveClocks.keySet());
-        }
-        missingRowWarnings.remove(reference);
+        replayInsert(liveValues, keptClocks);
       } else if (!liveValues.isEmpty()
           && executeWrite(statements.formatUpdate(table, key, liveValues)) == 0) {
         missingRowWarnings
             .computeIfAbsent(reference, unused -> new ArrayList<>())
             .add(describeOmission(describeValues(), "this site lacks the row"));
       }
-      if (writtenInputs.containsKey(reference)) {
-        convertedValues.computeIfAbsent(reference, unused -> new HashMap<>()).putAll(liveValues);
+    }
+
+    /**
+     * An existing row gets only the {@code writtenValues}.
+     *
+     * @param keptClocks the clocks of the later writes, whose values the row also needs if the
+     *     script has deleted it
+     */
+    private void replayInsert(Map<Column, Value> writtenValues, Map<Column, Long> keptClocks)
+        throws SQLException {
+      List<Column> updatedColumns =
+          edit.updatedNames().stream()
+              .flatMap(name -> translator.listAffectedColumns(table, resolveColumn(name)).stream())
+              .filter(writtenValues::containsKey)
+              .distinct()
+              .toList();
+      Map<Column, Value> rowValues = new LinkedHashMap<>(writtenValues);
+      keptClocks.forEach(
+          (column, clock) -> {
+            if (rowValues.putIfAbsent(column, getStoredValue(column)) == null
+                && deletedRows.contains(reference)) {
+              replayed.addEntry(column.id(), getStoredValue(column), clock);
+            }
+          });
+      addConstantDerivations(rowValues);
+      executeWrite(statements.formatInsert(table, key, rowValues, updatedColumns));
+      deletedRowWarnings.remove(reference);
+      missingRowWarnings.remove(reference);
+      if (!stored.isVisible()) {
+        recordInsertedRow(rowValues, writtenValues.keySet());
       }
     }
 
@@ -422,7 +453,8 @@ public final class ExportReplay implements AutoCloseable {
           replayed.addEntry(column.id(), liveValues.getOrDefault(column, column.defaultValue()), 0);
         }
       }
-      if (replayed.isLaterRemoteWrite(stored.deleteTime(), edit.clock())) {
+      if (replayed.mayBeLaterWrite(
+          ReplayedWrites.ROW_COLUMN_ID, ROW_IS_ABSENT, stored.deleteTime(), edit.clock())) {
         warnings.add(
             Text.format(
                 "the INSERT of %s %s has restored a row whose DELETE can be later",
@@ -461,9 +493,9 @@ public final class ExportReplay implements AutoCloseable {
           .max(Comparator.comparingLong(this::findWriteClock));
     }
 
-    private void reportLaterRemoteWrites(Column column, long clock) {
+    private void reportUnorderedWrites(Column column, long clock) {
       streamCompetingCells(column)
-          .filter(cell -> replayed.isLaterRemoteWrite(cell.timestamp(), clock))
+          .filter(cell -> mayBeLaterWrite(cell, clock))
           .filter(cell -> !Objects.equals(values.get(column), cell.value()))
           .forEach(cell -> warnings.add(describeReplacement(describeValue(column), cell)));
     }
@@ -471,7 +503,7 @@ public final class ExportReplay implements AutoCloseable {
     private String describeReplacement(String write, Cell cell) {
       Value value = cell.value();
       return Text.format(
-          "%s in %s %s has replaced %s%s, which can be later; write it again to keep it",
+          "%s in %s %s has replaced %s%s, which can be later; write it again to keep it, or run here the script that wrote it",
           write,
           table.getName(),
           key,
@@ -481,6 +513,20 @@ public final class ExportReplay implements AutoCloseable {
 
     private long findWriteClock(Cell cell) {
       return replayed.findWriteClock(cell.columnId(), cell.value(), cell.timestamp());
+    }
+
+    private boolean mayBeLaterWrite(Cell cell, long clock) {
+      return replayed.mayBeLaterWrite(cell.columnId(), cell.value(), cell.timestamp(), clock);
+    }
+
+    /**
+     * Returns whether this site can have collected a timestamp of {@code cell} after {@code clock}.
+     */
+    private boolean isUndated(Cell cell, long clock) {
+      return clock < horizonClock
+          && (cell.timestamp().clock() == 0
+              || cell.timestamp().siteId() == Migration.RESIDUAL_SITE_ID)
+          && findWriteClock(cell) == 0;
     }
 
     /** A later write of another script is from the same history, so it is no conflict. */
@@ -498,12 +544,7 @@ public final class ExportReplay implements AutoCloseable {
 
     private void reportUndatedValue(Column column, Value value, long clock) {
       Cell cell = stored.isVisible() ? stored.findCell(column.id()) : null;
-      if (clock < horizonClock
-          && cell != null
-          && (cell.timestamp().clock() == 0
-              || cell.timestamp().siteId() == Migration.RESIDUAL_SITE_ID)
-          && findWriteClock(cell) == 0
-          && !value.equals(cell.value())) {
+      if (cell != null && isUndated(cell, clock) && !value.equals(cell.value())) {
         warnings.add(
             Text.format(
                 "%s = %s in %s %s has replaced %s, which can be later: this site has collected its timestamp",
@@ -513,13 +554,6 @@ public final class ExportReplay implements AutoCloseable {
                 key,
                 literals.formatValue(getStoredValue(column))));
       }
-    }
-
-    /** Returns the script's last converted value of {@code column}, or else the stored one. */
-    private Value getPreviousValue(Column column) {
-      return convertedValues
-          .getOrDefault(reference, Map.of())
-          .getOrDefault(column, getStoredValue(column));
     }
 
     private Value getStoredValue(Column column) {
@@ -544,6 +578,9 @@ public final class ExportReplay implements AutoCloseable {
 
   @Override
   public void close() {
+    if (writer != null) {
+      writer.database.closeStatements();
+    }
     if (target != null) {
       target.translator.close();
     }

@@ -16,10 +16,10 @@ import java.util.stream.Collectors;
 
 /** Formats the statement that repeats one edit. {@link ExportedEdit} parses it. */
 final class ExportStatements {
-  private final SqlLiterals literals;
+  private final Function<Value, String> valueFormatter;
 
-  ExportStatements(SqlLiterals literals) {
-    this.literals = literals;
+  ExportStatements(Function<Value, String> valueFormatter) {
+    this.valueFormatter = valueFormatter;
   }
 
   /** An existing row gets only the values of {@code updatedColumns}. */
@@ -33,7 +33,7 @@ final class ExportStatements {
         joinColumns(row.keySet(), ExportStatements::quoteName, ", "),
         joinColumns(
             row.keySet(),
-            column -> literals.formatValue(Objects.requireNonNull(row.get(column))),
+            column -> valueFormatter.apply(Objects.requireNonNull(row.get(column))),
             ", "),
         joinColumns(table.getKeyColumns(), ExportStatements::quoteName, ", "),
         updatedColumns.isEmpty()
@@ -66,7 +66,7 @@ final class ExportStatements {
         column ->
             quoteName(column)
                 + " = "
-                + literals.formatValue(Objects.requireNonNull(values.get(column)))
+                + valueFormatter.apply(Objects.requireNonNull(values.get(column)))
                 + (column.keyCollation() == Collation.BINARY
                     ? ""
                     : " COLLATE " + column.keyCollation()),

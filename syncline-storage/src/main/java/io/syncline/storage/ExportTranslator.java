@@ -9,7 +9,6 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
-import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.ExportedSchema.ExportedColumn;
@@ -19,8 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class ExportTranslator implements AutoCloseable {
   private static final String REMEDY =
       "adapt the statement to this site's schema, and remove its comment \"clock\"";
-
-  private static final Pattern STRING_OR_IDENTIFIER = Pattern.compile("'[^']*'|((?:\"[^\"]*\")+)");
 
   private final ExportedSchema exported;
   private final Catalog catalog;
@@ -107,38 +102,6 @@ final class ExportTranslator implements AutoCloseable {
               tableName, name));
     }
     return live;
-  }
-
-  /**
-   * Returns {@code sql}, whose quoted identifiers are a table and then its columns, with this
-   * site's names. Returns empty if one of the columns has no single live successor.
-   */
-  Optional<String> translateIdentifiers(String sql) {
-    StringBuilder result = new StringBuilder();
-    Matcher matcher = STRING_OR_IDENTIFIER.matcher(sql);
-    String tableName = null;
-    while (matcher.find()) {
-      if (matcher.group(1) == null) {
-        continue;
-      }
-      String name = Tokenizer.tokenize(matcher.group()).get(0).getName();
-      String identifier;
-      if (tableName == null) {
-        tableName = name;
-        identifier = ExportStatements.quoteName(resolveTable(name));
-      } else {
-        Table table = resolveTable(tableName);
-        Column column = resolveColumn(table, tableName, name);
-        List<Column> successors =
-            column.isDropped() ? listAffectedColumns(table, column) : List.of(column);
-        if (successors.size() != 1) {
-          return Optional.empty();
-        }
-        identifier = ExportStatements.quoteName(successors.get(0));
-      }
-      matcher.appendReplacement(result, Matcher.quoteReplacement(identifier));
-    }
-    return Optional.of(matcher.appendTail(result).toString());
   }
 
   /** Returns the live columns whose values a write of {@code column} can change. */

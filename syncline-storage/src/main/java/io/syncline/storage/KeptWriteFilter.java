@@ -13,11 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes from the export of an abandoned branch the writes that would replace a later one of the
  * kept branch, since the script gives them new timestamps. A value whose timestamp the kept site
- * has collected counts as written at its horizon.
+ * has collected counts as written at its horizon. {@link ExportReplay} orders the script against
+ * earlier replays.
  */
 final class KeptWriteFilter {
   private final Catalog catalog;
@@ -62,7 +64,10 @@ final class KeptWriteFilter {
     RowState emptyChange = RowState.ofUpdate(change.key(), List.of());
     Timestamp deleteTime = row.deleteTime();
     if (!row.isVisible()) {
-      if (deleteTime == null || !change.isVisible() || !deleteTime.isAfter(change.insertTime())) {
+      Timestamp insertTime = change.insertTime();
+      if (insertTime == null
+          || !change.isVisible()
+          || findWriteClock(deleteTime) <= insertTime.clock()) {
         return change;
       }
       listener.accept(
@@ -75,9 +80,9 @@ final class KeptWriteFilter {
       return emptyChange;
     }
     Timestamp changeDeleteTime = change.deleteTime();
-    if (changeDeleteTime != null
-        && Math.max(row.getMaxClock(), horizonClock) > changeDeleteTime.clock()) {
-      listener.accept("the DELETE of " + rowName + "; the other site can have a later write");
+    // As in a merge, a DELETE loses only to a later INSERT. It can be half of a key change.
+    if (changeDeleteTime != null && findWriteClock(row.insertTime()) > changeDeleteTime.clock()) {
+      listener.accept("the DELETE of " + rowName + "; the other site has inserted it later");
       changeDeleteTime = null;
     }
     List<Cell> cells = new ArrayList<>();
@@ -87,7 +92,8 @@ final class KeptWriteFilter {
           row.cells().stream()
               .filter(
                   other ->
-                      Math.max(other.timestamp().clock(), horizonClock) > cell.timestamp().clock())
+                      Math.max(findWriteClock(other.timestamp()), horizonClock)
+                          > cell.timestamp().clock())
               .filter(
                   other ->
                       isAffected(keptTable, other.columnId(), column)
@@ -108,6 +114,10 @@ final class KeptWriteFilter {
     }
     return new RowState(
         change.key(), change.isVisible() ? change.insertTime() : null, changeDeleteTime, cells);
+  }
+
+  private static long findWriteClock(@Nullable Timestamp time) {
+    return time == null || Timestamp.isReplayClock(time.clock()) ? 0 : time.clock();
   }
 
   /** After the fork the branches assign ids independently, and the script uses names. */

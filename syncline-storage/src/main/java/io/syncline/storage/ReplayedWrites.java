@@ -31,14 +31,12 @@ final class ReplayedWrites {
 
   private record Entry(long valueHash, long clock) {}
 
-  private final int siteId;
   private final String rowSql;
   private final Map<Integer, Entry> entriesByColumnId = new HashMap<>();
   private final List<String> addedEntries = new ArrayList<>();
 
   /** Reads the entries of one row. */
   ReplayedWrites(Replica replica, Table table, RowKey key) {
-    siteId = replica.getSiteId();
     rowSql = table.getId() + ", " + Hash.compute(key.getBytes()).high();
     replica
         .getDatabase()
@@ -56,21 +54,34 @@ final class ReplayedWrites {
 
   /**
    * Returns a lower bound of the clock at which a user wrote {@code value}, whose timestamp is
-   * {@code time}. Another site's timestamp gives none, because it can be that of a replay there.
+   * {@code time}.
    */
   long findWriteClock(int columnId, @Nullable Value value, @Nullable Timestamp time) {
-    if (isReplayed(columnId, value)) {
-      return Objects.requireNonNull(entriesByColumnId.get(columnId)).clock;
-    }
-    return time != null && time.siteId() == siteId ? time.clock() : 0;
+    return Math.max(
+        isReplayed(columnId, value)
+            ? Objects.requireNonNull(entriesByColumnId.get(columnId)).clock
+            : 0,
+        time != null && isOriginalTime(time) ? time.clock() : 0);
   }
 
-  /** Returns whether {@code time} is another site's timestamp after {@code clock}. */
-  boolean isLaterRemoteWrite(@Nullable Timestamp time, long clock) {
-    return time != null
-        && time.siteId() != siteId
-        && time.siteId() != Migration.RESIDUAL_SITE_ID
-        && time.clock() > clock;
+  /** Returns whether a user made the write at {@code time}, and not a replay or a migration. */
+  static boolean isOriginalTime(Timestamp time) {
+    return time.siteId() != 0
+        && !Migration.isReservedSiteId(time.siteId())
+        && !Timestamp.isReplayClock(time.clock());
+  }
+
+  /**
+   * Returns whether a user can have written {@code value} after {@code clock}, given its timestamp
+   * {@code time}.
+   */
+  boolean mayBeLaterWrite(
+      int columnId, @Nullable Value value, @Nullable Timestamp time, long clock) {
+    return findWriteClock(columnId, value, time) > clock
+        || (time != null
+            && time.clock() > clock
+            && time.siteId() != Migration.RESIDUAL_SITE_ID
+            && !isReplayed(columnId, value));
   }
 
   void addEntry(int columnId, Value value, long clock) {

@@ -11,6 +11,8 @@ import io.syncline.jdbc.SynclineDriver;
 import io.syncline.storage.Replica;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -97,7 +99,11 @@ final class SqlCommand extends SiteCommand {
       SqlShell.runOnSystemTerminal(
           executor, context.standardOutput(), historyFile, site.getIdentity().name());
     } else {
-      executor.executeAtomically(TextInput.readText(context.standardInput(), "standard input"));
+      try (Reader script = TextInput.openReader(context.standardInput())) {
+        executor.executeAtomically(script, directory);
+      } catch (CharacterCodingException exception) {
+        throw TextInput.createEncodingError("standard input", exception);
+      }
     }
   }
 }

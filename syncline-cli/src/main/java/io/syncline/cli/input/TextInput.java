@@ -29,11 +29,17 @@ public final class TextInput {
     try (Reader reader = openReader(input)) {
       return IOUtils.toString(reader);
     } catch (CharacterCodingException exception) {
-      throw new SynclineException(sourceName + " is not UTF-8 text; save it as UTF-8", exception);
+      throw createEncodingError(sourceName, exception);
     }
   }
 
-  private static Reader openReader(InputStream input) throws IOException {
+  public static SynclineException createEncodingError(
+      String sourceName, CharacterCodingException cause) {
+    return new SynclineException(sourceName + " is not UTF-8 text; save it as UTF-8", cause);
+  }
+
+  /** The reader throws a {@link CharacterCodingException} at an invalid byte. */
+  public static Reader openReader(InputStream input) throws IOException {
     BOMInputStream stream =
         BOMInputStream.builder()
             .setInputStream(input)

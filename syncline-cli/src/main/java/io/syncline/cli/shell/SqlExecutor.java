@@ -8,7 +8,11 @@ import io.syncline.jdbc.SynclineDriver;
 import io.syncline.storage.EditExporter;
 import io.syncline.storage.ExportReplay;
 import io.syncline.storage.Replica;
+import io.syncline.storage.row.SpillBuffer;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Reader;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -30,6 +34,7 @@ public final class SqlExecutor {
   private record ReplayContext(Supplier<Replica> replica, Consumer<String> warningListener) {}
 
   private static final int ROWS_PER_FLUSH = 1000;
+  private static final int MAX_SCRIPT_HEAP_BYTES = 16 << 20;
 
   private final Connection connection;
   private final ConnectionFactory connectionFactory;
@@ -65,7 +70,24 @@ public final class SqlExecutor {
    * written. After a failure the caller closes the connection.
    */
   public void executeAtomically(String script) throws SQLException {
-    List<ScriptStatement> statements = ScriptStatement.splitScript(script);
+    executeStatements(ScriptStatement.splitScript(script));
+  }
+
+  /**
+   * Like {@link #executeAtomically(String)}. The text of a large script's writes waits in a
+   * temporary file in {@code spillDirectory}.
+   */
+  public void executeAtomically(Reader script, Path spillDirectory)
+      throws IOException, SQLException {
+    try (SpillBuffer buffer = new SpillBuffer(spillDirectory, MAX_SCRIPT_HEAP_BYTES)) {
+      List<ScriptStatement> statements = new ArrayList<>();
+      ScriptStatement.splitScript(
+          script, statement -> statements.add(statement.moveWriteTo(buffer)));
+      executeStatements(statements);
+    }
+  }
+
+  private void executeStatements(List<ScriptStatement> statements) throws SQLException {
     int startIndex = (int) statements.stream().takeWhile(ScriptStatement::isPragmaOrVacuum).count();
     int endIndex = statements.size();
     while (endIndex > startIndex && statements.get(endIndex - 1).isPragmaOrVacuum()) {
@@ -173,23 +195,24 @@ public final class SqlExecutor {
   }
 
   private void executeStatement(ScriptStatement statement) {
+    String sql = statement.sql();
     try {
-      if (statement.sql().equals(EditExporter.SKIP_TRIGGERS_SQL)) {
+      if (sql.equals(EditExporter.SKIP_TRIGGERS_SQL)) {
         setSkipsTriggers(true);
         return;
       }
-      if (replayContext != null && ExportReplay.isStart(statement.sql())) {
+      if (replayContext != null && ExportReplay.isStart(sql)) {
         endReplay(/* isCommitted= */ false);
         replay =
-            new ExportReplay(replayContext.replica.get(), statement.sql(), this::executeUpdate);
+            new ExportReplay(replayContext.replica.get(), sql, connection, this::executeUpdate);
         return;
       }
       boolean canEndTransaction =
           statement.conflictsWithTransaction() && statement.kind() != StatementKind.PRAGMA;
       boolean hasSucceeded = false;
       try {
-        if (replay == null || !replay.tryReplayStatement(statement.sql())) {
-          executeSql(statement.sql());
+        if (replay == null || !replay.tryReplayStatement(sql)) {
+          executeSql(sql);
         }
         hasSucceeded = true;
       } finally {
@@ -205,7 +228,15 @@ public final class SqlExecutor {
     }
   }
 
-  private void endReplay(boolean isCommitted) {
+  /** Must precede each other statement, and each change of the connection's schema. */
+  private void finishReplayedWrites() throws SQLException {
+    if (replay != null && replay.finishWrites() && skipsTriggers) {
+      SynclineDriver.setMigrationTriggersEnabled(connection, false);
+    }
+  }
+
+  private void endReplay(boolean isCommitted) throws SQLException {
+    finishReplayedWrites();
     if (replay != null && replayContext != null) {
       if (isCommitted) {
         replay.listWarnings().forEach(replayContext.warningListener);
@@ -227,11 +258,13 @@ public final class SqlExecutor {
   private void setSkipsTriggers(boolean skips) throws SQLException {
     if (skips != skipsTriggers) {
       skipsTriggers = skips;
+      finishReplayedWrites();
       SynclineDriver.setMigrationTriggersEnabled(connection, !skips);
     }
   }
 
   private void executeSql(String sql) throws SQLException {
+    finishReplayedWrites();
     try (Statement statement = connection.createStatement()) {
       runningStatement = statement;
       if (statement.execute(sql)) {

@@ -17,6 +17,35 @@ public record Timestamp(long clock, int siteId) implements Comparable<Timestamp>
   /** The insert time of adopted rows. Every edit is later. */
   public static final Timestamp ZERO = new Timestamp(0, 0);
 
+  private static final long MIN_REPLAY_COUNTER = 0xC000;
+  private static final long MAX_REPLAY_COUNTER = 0xC0FF;
+
+  /**
+   * Returns whether {@code clock} can be that of an edit which repeats an exported one, so that a
+   * user made its write at an unknown earlier time. Other edits skip these counters.
+   */
+  public static boolean isReplayClock(long clock) {
+    long counter = clock & MAX_COUNTER;
+    return counter >= MIN_REPLAY_COUNTER && counter <= MAX_REPLAY_COUNTER;
+  }
+
+  /**
+   * Returns the least clock from {@code minClock} on whose {@link #isReplayClock} is {@code
+   * isReplay}.
+   */
+  public static long selectClock(long minClock, boolean isReplay) {
+    long counter = minClock & MAX_COUNTER;
+    if (isReplayClock(minClock) == isReplay) {
+      return minClock;
+    } else if (!isReplay) {
+      return minClock - counter + MAX_REPLAY_COUNTER + 1;
+    }
+    return minClock
+        - counter
+        + MIN_REPLAY_COUNTER
+        + (counter > MAX_REPLAY_COUNTER ? toClock(1) : 0);
+  }
+
   public static long toClock(long epochMillis) {
     return epochMillis << COUNTER_BITS;
   }

@@ -3,6 +3,7 @@ package io.syncline.pages.sqlite;
 import io.syncline.core.time.Clock;
 import java.net.URI;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -101,6 +102,25 @@ public final class Database implements AutoCloseable {
     config.setReadOnly(true);
     config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
     return connect(file, toUri(file), Clock.SYSTEM, config);
+  }
+
+  /**
+   * Uses the open transaction of {@code connection}, which belongs to the caller. End the use with
+   * {@link #closeStatements}. Returns empty if {@code connection} has no transaction.
+   */
+  public static Optional<Database> joinTransaction(Path file, Connection connection) {
+    Database database = new Database(file, (SQLiteConnection) connection, Clock.SYSTEM);
+    try {
+      database.executeScript(
+          "BEGIN; COMMIT"); // sqlite-jdbc does not expose sqlite3_get_autocommit.
+      return Optional.empty();
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+    }
+    database.transactionDepth = 1;
+    return Optional.of(database);
   }
 
   public static Database createInMemory() {
@@ -449,9 +469,13 @@ public final class Database implements AutoCloseable {
     }
   }
 
+  public void closeStatements() {
+    openStatements.forEach(Statement::close);
+  }
+
   @Override
   public void close() {
-    openStatements.forEach(Statement::close);
+    closeStatements();
     try {
       connection.close();
     } catch (SQLException e) {

@@ -8,15 +8,16 @@ import io.syncline.core.value.Value.IntegerValue;
 import io.syncline.core.value.Value.RealValue;
 import io.syncline.core.value.Value.TextValue;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteConnection;
 import org.sqlite.core.Codes;
 import org.sqlite.core.CoreStatement;
 import org.sqlite.core.DB;
 import org.sqlite.core.NativeDB;
+import org.sqlite.jdbc4.JDBC4PreparedStatement;
 
 /**
  * A prepared statement that binds and reads exact values. Parameters count from 1 and result
@@ -29,9 +30,13 @@ public final class Statement implements AutoCloseable {
   private final long pointer;
   private boolean isClosed;
 
-  Statement(Path file, Connection connection, String sql) throws SQLException {
+  Statement(Path file, SQLiteConnection connection, String sql) throws SQLException {
     this.file = file;
-    owner = connection.prepareStatement(sql);
+    if (connection.isClosed()) {
+      throw new SQLException("database connection closed");
+    }
+    // A subclass's prepareStatement can refuse writes to internal tables.
+    owner = new JDBC4PreparedStatement(connection, sql);
     CoreStatement core = (CoreStatement) owner;
     nativeDatabase = (NativeDB) core.getDatabase();
     pointer = core.pointer.safeRunLong((database, address) -> address);

@@ -21,6 +21,9 @@ final class UniqueConflictList {
   /** The name of the enforcing index, or NULL for a row that is listed only for capture. */
   static final String INDEX_NAME = "_syncline_index_name";
 
+  /** Matches the names of the triggers that list the rows which conflict under one index. */
+  static final String LISTING_TRIGGER_GLOB = Capture.NAME_PREFIX + "*_conflict_[0-9]*";
+
   private final CapturedTable table;
   private final List<UniqueIndex> indexes;
   private final CandidateTable candidate;

@@ -145,7 +145,8 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
     long clock =
         repairClock.isPresent()
             ? repairClock.getAsLong()
-            : stamper.stampEdit(write.sequence(), write.wallMillis());
+            : Timestamp.selectClock(
+                stamper.stampEdit(write.sequence(), write.wallMillis()), reader.isAtReplayMarker());
     stamper.observeClock(clock);
     position.clock = Math.max(position.clock, clock);
     position.repairStamper.addEdit(write, clock);

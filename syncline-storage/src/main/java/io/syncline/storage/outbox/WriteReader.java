@@ -127,6 +127,11 @@ final class WriteReader implements AutoCloseable {
     return repairedMillis;
   }
 
+  /** Returns whether a {@link ReplayMarker} follows the last end. */
+  boolean isAtReplayMarker() {
+    return isAt(OutboxRecordKind.CONTINUATION) && records.getId() == ReplayMarker.ID;
+  }
+
   /** Can return null for a NULL key, which SQLite then refused or replaced by its default. */
   private @Nullable CapturedWrite readStart(OutboxRecordKind kind, Table table) {
     long startMillis = toEpochMillis(records.readValue());

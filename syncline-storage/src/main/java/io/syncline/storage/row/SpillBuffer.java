@@ -147,7 +147,7 @@ public final class SpillBuffer implements AutoCloseable {
   private SynclineException createError(IOException cause) {
     return new SynclineException(
         Text.format(
-            "cannot buffer edits in directory=%s: %s; free disk space and sync again",
+            "cannot buffer edits in directory=%s: %s; free disk space and run the command again",
             directory, cause.getMessage()),
         cause);
   }
