@@ -146,6 +146,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Acceptance testing](acceptance-testing.md) | What did use through the command line alone find? |
 | [Benchmark method](benchmark-method.md), and its faults in [aging](aged-benchmark-differs-from-depot.md) and [growth](growth-benchmark-holds-batches.md) | How do the benchmarks get their data, baseline and verdict? |
 | [The storm with default settings](storm-defaults.md) | What do the shipped commands do in a full storm, and how does a late laptop get its backlog first? |
+| [Where a storm's time goes](storm-time-breakdown.md) | How far is each phase from the hardware's limit, and who is last? |
 | [Storm](storm.md), with the results of [0.1.0](storm-results.md) and [0.2.0](storm-rehearsals.md) | What happens when a whole fleet reconnects? |
 | [Figures of 0.4.0](figures-0.4.0.md), and [of 0.2.0 and 0.3.0](figures-0.3.0.md) | Which speed targets does 0.4.0 miss, and where does the time go? |
 | [First version](first-version.md), [figures](figures-0.1.0.md) and [fault results](fault-results-0.1.0.md) of 0.1.0 | What are later releases compared with? |

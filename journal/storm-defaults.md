@@ -64,10 +64,30 @@ first 10 s; later, a loaded depot's late heartbeat could discard a snapshot's bu
 
 ## The full run
 
-It ran once, on `b41bbad4` plus the changes that became `175507f4` and `c2034811`, so without the later work on the merge and on snapshots. [The manual](../docs/storm.md#figures) has the figures.
+It ran once, on `b41bbad4` plus the changes that became `175507f4` and `c2034811`, so without the later work on the merge and on snapshots.
 All 242 replicas reached one digest, and all 122 laptops matched the reference model. Eight depots, their simulated laptops and one of their measured
 laptops were cut off from second 120 to 240. Four other depots lost their unsynced writes at seconds 307 to 315, at about the time when their measured laptops
 connected, and were restarted 60 s later.
+
+| For 120 laptops, the time until | p50 | p99 | Maximum | Target |
+|---|---|---|---|---|
+| The push is durable | 3.4 s | 7.4 s | 21.8 s | |
+| The backlog is queryable | 20.8 s | 40.9 s | 42.0 s | |
+| The same, over that machine's warm baseline (median 5.9 s) | 3.5 | 6.8 | 7.5 | p99 0.9 |
+| The same, over its cold baseline (median 6.8 s) | 3.0 | 5.3 | 6.3 | |
+| The laptop has what its depot had when it connected | 196 s | 480 s | 488 s | 120 s |
+| The watcher reports success | 260 s | 539 s | 544 s | |
+
+| Measure | Result | Target |
+|---|---|---|
+| The seven laptops whose depot had a fault before they had the backlog | Medians of 4.8 s for the push and 23.2 s for the backlog. One push took 21.8 s | 2 s more than the others |
+| A depot has every edit, after the last push | Median 95 s, at most 354 s | 30 s |
+| One of the 73 laptops that had caught up has every edit | Median 130 s, at most 322 s | 30 s |
+| 50,442 saves | None failed. Median 2.7 ms, p99 2.1 s, at most 8.2 s, counted from when each was due | None fails; p99 100 ms |
+| A depot's WAL | At most 962 MB | 1 GB |
+| A laptop's largest WAL | Median 4.6 GB, at most 11.8 GB | |
+| Memory of a depot; of a laptop | At most 894 MB; 675 MB | |
+| Backlog of the laptop with 2 million held edits; of the one with the corrected clock | 40 s; 18 s | |
 
 | Observation | Cause |
 |---|---|
