@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -70,6 +71,34 @@ class DuplicateDeliveryTest extends PartitionTestBase {
 
     assertThat(listHoldReasons(north)).isEmpty();
     assertThat(listJobs(north)).hasSize(73);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, true", "4, true"})
+  void restoredAuthorLinksToNoForgottenHeadOfItsBackup(long seed, boolean regainsBySnapshot) {
+    Replica author = fleet.addSite();
+    fleet.pushSql(author, formatInsert("north") + "INSERT INTO part VALUES ('valve')");
+    author.getSealedBatches().recordReceipt(1, 2, 1, 2);
+    Replica restored = fleet.cloneSite(author);
+    author = pushTransactions(author, new Random(seed));
+    for (int index = 0; index < TRANSACTION_COUNT / 2; index++) {
+      fleet.pushSql(author, formatInsert("north") + "INSERT INTO part VALUES (" + index + ")");
+    }
+    List.of(north, headquarters).forEach(site -> mergeAndReplay(site, fleet.listBatches(site)));
+    if (regainsBySnapshot) {
+      Path file = fleet.createFile();
+      headquarters.writeSnapshot(file);
+      restored.mergeSnapshot(file);
+    } else {
+      mergeAndReplay(restored, fleet.listBatches(restored));
+    }
+
+    fleet.pushSql(restored, formatInsert("south"));
+    mergeAndReplay(north, fleet.pushSql(restored, formatInsert("north")));
+
+    assertThat(listHoldReasons(north)).isEmpty();
+    assertThat(listJobs(north))
+        .isEqualTo(listJobs(restored).stream().filter(job -> job.startsWith("north")).toList());
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import io.syncline.core.batch.PartitionGroup;
 import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.partition.Subscription;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
@@ -101,16 +102,32 @@ public final class SealedBatches {
    * has applied from other copies of its site, {@code ownSiteId}.
    */
   public GroupLinker createLinker(int ownSiteId) {
-    PartitionHeads heads = readPartitionHeads();
+    PartitionHeads knownHeads = readPartitionHeads();
     AppliedChain chain = new AppliedBatches(database).readChain(ownSiteId);
-    for (PartitionGroup.Link head : chain.getPartitionHeads().listHeads()) {
-      // A forgotten batch that was applied again is a head too, but receivers have no record of it.
-      if (head.maxClock()
-          > Math.min(chain.getFloorClock(), heads.getMaxClock(head.partitionId()))) {
+    chain.getPartitionHeads().listHeads().forEach(knownHeads::addHead);
+    PartitionHeads heads = new PartitionHeads(new byte[0]);
+    for (PartitionGroup.Link head : knownHeads.listHeads()) {
+      // Receivers have no record of a forgotten batch that a later one of its partition has passed,
+      // such as a backup's head or a duplicate that was applied again. They would await it.
+      if (head.maxClock() > chain.getFloorClock()
+          || head.maxClock() == knownHeads.getMaxClock(head.partitionId())
+          || isUndeliveredBranch(head, chain, ownSiteId)) {
         heads.addHead(head);
       }
     }
     return new GroupLinker(heads, (int) metadata.getLong(HEAD_PARTITION_ID));
+  }
+
+  /** Returns whether {@code head} is held, or ends a branch that no depot has confirmed. */
+  private boolean isUndeliveredBranch(PartitionGroup.Link head, AppliedChain chain, int ownSiteId) {
+    return !new QuarantinedBatchStore(database)
+            .listBatchesEndingAt(new Timestamp(head.maxClock(), ownSiteId))
+            .isEmpty()
+        || (chain.getPartitionHeads().containsHead(head)
+            && readPartitionHeads().containsHead(head)
+            && findFirstUnacknowledgedBatch()
+                .filter(first -> first.header().minClock() <= head.maxClock())
+                .isPresent());
   }
 
   /** Unlike those of the applied chain, these heads outlast a change of the subscription. */

@@ -86,6 +86,8 @@ public final class PartitionRecords {
         next.recordsByDeviceId.put(
             record.getSubject(), next.getDeviceRecords(record.getSubject()).addRecord(record));
         next.totalDigest ^= record.getId();
+        // A restored headquarters can regain this record without the one that added its partitions.
+        next.names.addAll(record.body().getSubscription().getPartitionNamesList());
       } else if (record.body().hasPartitionNames()) {
         next.names.addAll(record.body().getPartitionNames().getNamesList());
         next.addDigest(FULL_COPY_ID, record.getId());
@@ -94,7 +96,7 @@ public final class PartitionRecords {
     return next;
   }
 
-  /** Returns the fleet's partitions. A subscribed device does not receive them. */
+  /** Returns the fleet's partitions. A subscribed device knows only those that it has had. */
   public SortedSet<String> getNames() {
     return Collections.unmodifiableSortedSet(names);
   }

@@ -250,7 +250,7 @@ final class InboundHandshake implements Link.Listener {
       depot.getComparisons().getServer().addSession(link, peerVector.get());
     } else {
       new ServerSession(depot, services, link, partitions)
-          .start(hello, welcome, partitions.restrictVector(peerVector.get()));
+          .start(hello, welcome, partitions.restrictPeerVector(peerVector.get()));
     }
   }
 

@@ -62,6 +62,14 @@ final class ServedPartitions {
     return vector.restrictTo(served);
   }
 
+  /**
+   * Also keeps the partitions that the peer has yet to remove, because it can have the only copy of
+   * their entries.
+   */
+  VersionVector restrictPeerVector(VersionVector peerVector) {
+    return peerVector.restrictTo(services.getControl().getView().getWritablePartitions(peer));
+  }
+
   /** A stream that the log's heads lack has no known partition, and is not served. */
   boolean containsStream(long streamId) {
     if (served.isAll()) {
