@@ -14,7 +14,12 @@ from fleet import Fleet, check_equal, run_scenario, wait_until
 from support.clocks import stop_server
 
 
+def wait_for_note(fleet: Fleet, expected_note: str) -> None:
+    wait_until(lambda: fleet.query_rows("hq", "SELECT note FROM job") == [(expected_note,)], f"hq has {expected_note=}")
+
+
 def load_snapshot(fleet: Fleet, expected_note: str) -> None:
+    wait_for_note(fleet, expected_note)
     stop_server(fleet, "hq")
     for path in (fleet.root / "hq").glob("log.db*"):
         path.unlink()
@@ -34,6 +39,7 @@ def restore_laptop(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("backup", "laptop", fleet.root / "backup")
     fleet.execute_sql("winner", "INSERT INTO job VALUES (1, 'new')")
     fleet.sync_device("winner")
+    wait_for_note(fleet, "new")
     fleet.execute_sql("hq", "UPDATE job SET note = 'base'")
     load_snapshot(fleet, "base")
     fleet.sync_device("winner")
