@@ -182,6 +182,8 @@ class Checker:
                     ):
                         # Only headquarters can list a loss in a partition that the author has left.
                         is_held = self.has_held_region(write, region)
+                        if not is_held and is_replaced_by_author(write, writes, key, name):
+                            continue
                         self.counts["expected_conflicts" if is_held else "expected_conflicts_after_leaving"] += 1
                         if (key, value) not in listed_values and (is_held or (key, value) not in searched_values):
                             self.add_violation("CONFLICT_UNLISTED", site, f"{key} {name}={value} is_held={is_held}")
