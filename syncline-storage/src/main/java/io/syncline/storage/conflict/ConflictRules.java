@@ -96,6 +96,8 @@ final class ConflictRules {
       // The table holds the derived value instead of that of a superseded cell.
       if (cell == null || !write.isSameWrite(cell) || isSuperseded(table, cell, state)) {
         continue;
+      } else if (cell.value() == null && table.getColumn(cell.columnId()).isDropped()) {
+        continue; // The value of a hidden column is collected with its clock.
       }
       if (first == null) {
         first = cell;
@@ -187,7 +189,9 @@ final class ConflictRules {
         loss.kind() == Kind.TRACKED
             ? (isSnapshot && !loss.equals(listed)) || hasNewEarlierDelete(cell)
             : laterWrites.stream().anyMatch(this::lacksReplacedTime)
-                || (!loss.equals(listed) && mayBeFoldedByCopy(cell.timestamp(), loss.winnerTime()));
+                || (!loss.equals(listed)
+                    && (mayBeFoldedByCopy(cell.timestamp(), loss.winnerTime())
+                        || laterWrites.stream().anyMatch(later -> hidesSuccessor(cell, later))));
     return isUndetermined ? new Loss(Kind.UNDETERMINED, loss.winnerTime()) : loss;
   }
 
@@ -238,6 +242,17 @@ final class ConflictRules {
   boolean hasFoldedSuccessor(Cell cell, List<RowState> sealedRows) {
     return listLaterWrites(cell, sealedRows).stream()
         .anyMatch(later -> foldedEdits.isFoldedInto(cell.timestamp(), later.time));
+  }
+
+  /**
+   * Returns whether {@code later} replaced a write after {@code cell} that a snapshot omits. That
+   * write can have replaced {@code cell} knowingly.
+   */
+  private boolean hidesSuccessor(Cell cell, LaterWrite later) {
+    return isSnapshot
+        && later.replacedTime.isAfter(cell.timestamp())
+        && !isReceivedInvisibly(cell, later)
+        && !later.replacedTime.equals(later.state.deleteTime());
   }
 
   /** Release 0.1.0 does not say what a write replaced. */
@@ -401,7 +416,8 @@ final class ConflictRules {
                     successors.stream()
                         .anyMatch(
                             later -> later.isDelete && later.time.equals(insert.replacedTime)));
-    return followsOtherDelete ? null : loss;
+    // A snapshot omits an INSERT between the two DELETEs, which can have lacked this site's.
+    return followsOtherDelete && !isSnapshot ? null : loss;
   }
 
   private Kind chooseDeleteKind(Timestamp time, LaterWrite insert) {
