@@ -75,6 +75,34 @@ class ConflictTest {
     assertThat(listConflicts(fleet.joinFrom(ana))).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          CURRENT_TIMESTAMP | UPDATE job SET note = upper(note)
+          CURRENT_TIMESTAMP | DROP TRIGGER stamp_job; ALTER TABLE job DROP note
+          (SELECT datetime('now')) | ALTER TABLE job ADD owner
+          strftime('%s') | ALTER TABLE job ADD owner
+          """)
+  void listsNoModificationTimeAfterAMigration(String timeSql, String migrationSql) {
+    fleet.publishMigration(
+        "CREATE TRIGGER stamp_job AFTER UPDATE OF id ON job BEGIN UPDATE job SET note = "
+            + timeSql
+            + "; END");
+    List.of(office, ana, ben).forEach(fleet::applyMigrations);
+    runConcurrently(
+        "UPDATE job SET note = 'first' WHERE id = 1",
+        "UPDATE job SET note = 'second' WHERE id = 1");
+
+    fleet.publishMigration(migrationSql);
+    fleet.applyMigrations(ana);
+
+    assertThat(queryRows(ana, "SELECT value FROM _syncline_conflict")).containsExactly("'first'");
+    assertThat(listConflicts(ana)).isEmpty();
+  }
+
   @Test
   void listsUpdatesBeforeAndAfterConcurrentDelete() {
     runConcurrently(

@@ -1,6 +1,7 @@
 package io.syncline.storage.conflict;
 
 import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
@@ -24,13 +25,20 @@ final class TimeColumns {
 
   private static final Pattern CURRENT_TIME =
       Pattern.compile(
-          "(?i)current_(time|date)|['\"]now['\"]|(time|date|unixepoch|julianday)\\(('subsec')?\\)");
+          "(?i)current_(time|date)|['\"]now['\"]|(time|date|unixepoch|julianday)\\(('subsec')?\\)|strftime\\('[^']*'\\)");
 
   private TimeColumns() {}
 
-  /** Call it in the transaction of each migration, after its steps. */
+  /**
+   * Call it in the transaction of each migration, after its steps. A dropped or transformed column
+   * keeps its mark, because conflicts keep its id.
+   */
   static void storeColumns(Database database, Catalog catalog) {
-    database.execute("DELETE FROM _syncline_meta WHERE name GLOB 'time_column:*'");
+    for (Table table : catalog.getLiveTables()) {
+      for (Column column : table.getLiveColumns()) {
+        database.execute("DELETE FROM _syncline_meta WHERE name = ?", formatName(table, column));
+      }
+    }
     for (SchemaObject object : SchemaObject.readApplicationObjects(database)) {
       if (object.isTrigger() && !object.isLocal() && object.hasTriggerEvent("UPDATE")) {
         catalog
@@ -41,12 +49,14 @@ final class TimeColumns {
                   table.getLiveColumns().stream()
                       .filter(column -> names.contains(SqlText.foldCase(column.name())))
                       .forEach(
-                          column ->
-                              new Metadata(database)
-                                  .setValue("time_column:" + table.getId() + ":" + column.id(), 1));
+                          column -> new Metadata(database).setValue(formatName(table, column), 1));
                 });
       }
     }
+  }
+
+  private static String formatName(Table table, Column column) {
+    return "time_column:" + table.getId() + ":" + column.id();
   }
 
   private static List<String> listTimeColumnNames(SchemaObject trigger, Table table) {
@@ -72,7 +82,7 @@ final class TimeColumns {
         && expression.stream()
             .noneMatch(
                 token ->
-                    token.matchesAny(".", "SELECT")
+                    token.matchesAny(".", "FROM")
                         || table.getLiveColumns().stream()
                             .anyMatch(
                                 column -> SqlText.isSameName(column.name(), token.getName())));
