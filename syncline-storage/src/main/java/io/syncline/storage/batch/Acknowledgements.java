@@ -50,15 +50,16 @@ public final class Acknowledgements {
     }
   }
 
-  /** A row's violation of {@code constraint} by the write at {@code clock}. */
-  public record ViolationId(int tableId, RowKey key, String constraint, long clock) {
+  /** A row's violation of a constraint by the write at {@code clock}. */
+  public record ViolationId(int tableId, RowKey key, long constraintCode, long clock) {
+    /** {@code constraint} is any text that identifies it within its table. */
+    public ViolationId withConstraint(String constraint) {
+      return new ViolationId(
+          tableId, key, MAX_CONSTRAINT_ID - Integer.toUnsignedLong(constraint.hashCode()), clock);
+    }
+
     private Object[] toParameters() {
-      return new Object[] {
-        tableId,
-        key.getBytes(),
-        MAX_CONSTRAINT_ID - Integer.toUnsignedLong(constraint.hashCode()),
-        clock
-      };
+      return new Object[] {tableId, key.getBytes(), constraintCode, clock};
     }
   }
 
@@ -115,11 +116,16 @@ public final class Acknowledgements {
         });
   }
 
-  public boolean isAcknowledged(ViolationId id) {
-    return database.queryLong(
-            "SELECT 1 FROM _syncline_acknowledged WHERE (" + KEY_COLUMNS + ") = (?, ?, ?, ?)",
-            id.toParameters())
-        != 0;
+  /** Returns the acknowledged violations, by table and key. */
+  public List<ViolationId> listViolations() {
+    return database.queryList(
+        Text.format(
+            "SELECT %1$s FROM _syncline_acknowledged WHERE column_id <= ? ORDER BY %1$s",
+            KEY_COLUMNS),
+        row ->
+            new ViolationId(
+                row.getInt(0), RowKey.fromBytes(row.getBytes(1)), row.getLong(2), row.getLong(3)),
+        MAX_CONSTRAINT_ID);
   }
 
   /** Like {@link #markEntries}, for violations. */

@@ -39,6 +39,7 @@ public final class Violations {
    * @param guardedClauses like {@code clauses}, but selects the rows that have {@link
    *     CheckFailures}
    * @param rowClauses like {@code clauses}, but fast for a single row
+   * @param parentTableName empty unless the constraint is a foreign key
    */
   record Query(
       Kind kind,
@@ -48,7 +49,8 @@ public final class Violations {
       List<String> values,
       String clauses,
       String guardedClauses,
-      String rowClauses) {
+      String rowClauses,
+      String parentTableName) {
     Query(
         Kind kind,
         CapturedTable table,
@@ -65,7 +67,8 @@ public final class Violations {
           values,
           clauses,
           guardedClauses,
-          rowClauses);
+          rowClauses,
+          "");
     }
   }
 
@@ -252,7 +255,7 @@ public final class Violations {
         .toList();
   }
 
-  private List<Query> createTableQueries(Table table) {
+  List<Query> createTableQueries(Table table) {
     List<Query> queries = new ArrayList<>();
     CapturedTable captured = CapturedTable.load(database, table);
     UniqueIndex.loadAll(database, captured).forEach(index -> queries.add(createUniqueQuery(index)));
@@ -360,7 +363,15 @@ public final class Violations {
         Text.format(
             "FROM %s AS t WHERE %s", quoteIdentifier(tableName), String.join(" AND ", conditions));
     return new Query(
-        Kind.FOREIGN_KEY, tableName, key, description, values, clauses, clauses, clauses);
+        Kind.FOREIGN_KEY,
+        tableName,
+        key,
+        description,
+        values,
+        clauses,
+        clauses,
+        clauses,
+        parentTable);
   }
 
   private Collation findParentCollation(ForeignKeyColumn column) {

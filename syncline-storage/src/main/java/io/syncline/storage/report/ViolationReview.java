@@ -8,9 +8,11 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.Acknowledgements;
 import io.syncline.storage.batch.Acknowledgements.ViolationId;
+import io.syncline.storage.capture.ConstraintIds;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.Violation;
 import io.syncline.storage.row.RowClocks;
@@ -20,6 +22,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +40,16 @@ public final class ViolationReview {
    * {@code time} is the row's last write of a column of the constraint; null if the row has no such
    * clock.
    */
-  public record Entry(Violation violation, ViolationId id, @Nullable Timestamp time) {}
+  public record Entry(Violation violation, ViolationId id, @Nullable Timestamp time) {
+    /** Release 0.4.0 identified a constraint by its description. */
+    private ViolationId getPreviousId() {
+      return id.withConstraint(violation.constraint());
+    }
+
+    private boolean isAcknowledged(Set<ViolationId> acknowledgedIds) {
+      return acknowledgedIds.contains(id) || acknowledgedIds.contains(getPreviousId());
+    }
+  }
 
   private final Database database;
   private final Catalog catalog;
@@ -65,6 +79,7 @@ public final class ViolationReview {
    * only a changed count.
    */
   public void updateWarning() {
+    removeResolvedAcknowledgements();
     long violationCount = listOpenEntries(/* includesAllSites= */ false).size();
     Metadata metadata = new Metadata(database);
     if (violationCount != metadata.getLong(COUNT_PREFIX + siteId)) {
@@ -78,14 +93,49 @@ public final class ViolationReview {
    * have a write of this site.
    */
   public List<Entry> listOpenEntries(boolean includesAllSites) {
+    Set<ViolationId> acknowledgedIds = Set.copyOf(acknowledgements.listViolations());
     return listEntries(includesAllSites).stream()
-        .filter(entry -> !acknowledgements.isAcknowledged(entry.id()))
+        .filter(entry -> !entry.isAcknowledged(acknowledgedIds))
         .toList();
+  }
+
+  /**
+   * Deletes the acknowledgements of resolved violations, which would hide later ones, and converts
+   * those of release 0.4.0. It reads only acknowledged rows, and does not wait for the write lock.
+   */
+  public void removeResolvedAcknowledgements() {
+    List<ViolationId> storedIds = acknowledgements.listViolations();
+    if (storedIds.isEmpty()) {
+      return;
+    }
+    Set<ViolationId> acknowledgedIds = Set.copyOf(storedIds);
+    List<ViolationId> keptIds =
+        listEntries(
+                (table, check) ->
+                    storedIds.stream()
+                        .filter(id -> id.tableId() == table.getId())
+                        .map(ViolationId::key)
+                        .distinct()
+                        .forEach(key -> check.accept(KeyVersions.toStoredValues(table, key))))
+            .stream()
+            .filter(entry -> entry.isAcknowledged(acknowledgedIds))
+            .map(Entry::id)
+            .toList();
+    if (!acknowledgedIds.equals(Set.copyOf(keptIds))) {
+      database.runOptionalTransaction(
+          () -> {
+            if (storedIds.equals(acknowledgements.listViolations())) {
+              acknowledgements.markViolations(storedIds, /* isAcknowledged= */ false);
+              acknowledgements.markViolations(keptIds, /* isAcknowledged= */ true);
+            }
+          });
+    }
   }
 
   /** Acknowledges or reopens the selected entries, and returns how many have changed. */
   public long markEntries(
       boolean includesAllSites, Acknowledgements.Filter filter, boolean isAcknowledged) {
+    removeResolvedAcknowledgements();
     return acknowledgements.markViolations(
         listEntries(includesAllSites).stream()
             .filter(
@@ -99,35 +149,51 @@ public final class ViolationReview {
   }
 
   private List<Entry> listEntries(boolean includesAllSites) {
+    if (includesAllSites) {
+      return database.callInSnapshot(
+          () -> createEntries(new Violations(database, catalog).listViolations(Integer.MAX_VALUE)));
+    }
+    return listEntries(
+        (table, check) ->
+            new RowClocks(database)
+                .forEachClockOfAuthor(
+                    table,
+                    siteId,
+                    clock -> check.accept(KeyVersions.toStoredValues(table, clock.key()))));
+  }
+
+  /** Takes the {@code keySource} of {@link Violations#checkRows}. */
+  private List<Entry> listEntries(BiConsumer<Table, Consumer<List<Value>>> keySource) {
     return database.callInSnapshot(
         () -> {
-          RowClocks clocks = new RowClocks(database);
-          Violations violations = new Violations(database, catalog);
           List<Violation> found = new ArrayList<>();
-          if (includesAllSites) {
-            found.addAll(violations.listViolations(Integer.MAX_VALUE));
-          } else {
-            violations.checkRows(
-                (table, check) ->
-                    clocks.forEachClockOfAuthor(
-                        table,
-                        siteId,
-                        clock -> check.accept(KeyVersions.toStoredValues(table, clock.key()))),
-                found::add);
-          }
-          return found.stream()
-              .sorted(Comparator.comparing(Violation::kind))
-              .flatMap(
-                  violation ->
-                      catalog
-                          .findLiveTable(violation.tableName())
-                          .map(table -> createEntry(table, violation, clocks))
-                          .stream())
-              .toList();
+          new Violations(database, catalog).checkRows(keySource, found::add);
+          return createEntries(found);
         });
   }
 
-  private static Entry createEntry(Table table, Violation violation, RowClocks clocks) {
+  private List<Entry> createEntries(List<Violation> violations) {
+    RowClocks clocks = new RowClocks(database);
+    ConstraintIds constraintIds = new ConstraintIds(database, catalog);
+    return violations.stream()
+        .sorted(Comparator.comparing(Violation::kind))
+        .flatMap(
+            violation ->
+                catalog
+                    .findLiveTable(violation.tableName())
+                    .map(
+                        table ->
+                            createEntry(
+                                table,
+                                violation,
+                                constraintIds.getConstraintId(table, violation),
+                                clocks))
+                    .stream())
+        .toList();
+  }
+
+  private static Entry createEntry(
+      Table table, Violation violation, String constraintId, RowClocks clocks) {
     RowKey key = RowKey.of(table, violation.key());
     RowState clock = clocks.findClock(table, key);
 
@@ -148,8 +214,8 @@ public final class ViolationReview {
                 .orElse(null);
     return new Entry(
         violation,
-        new ViolationId(
-            table.getId(), key, violation.constraint(), time == null ? 0 : time.clock()),
+        new ViolationId(table.getId(), key, 0, time == null ? 0 : time.clock())
+            .withConstraint(constraintId),
         time);
   }
 

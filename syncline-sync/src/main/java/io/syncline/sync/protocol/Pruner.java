@@ -12,6 +12,7 @@ import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.site.SiteWarnings;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -173,6 +174,9 @@ public final class Pruner {
               }
               new Conflicts(replica.getDatabase())
                   .purgeConflicts(nowMillis - Conflicts.RETENTION_MILLIS);
+              if (replica.getSchema().findDrift().isEmpty()) {
+                SiteWarnings.createViolationReview(replica).removeResolvedAcknowledgements();
+              }
               // A depot can serve for months without writing, and then be restored.
               Set<Integer> keptSiteIds = new HashSet<>(Set.of(replica.getSiteId()));
               services

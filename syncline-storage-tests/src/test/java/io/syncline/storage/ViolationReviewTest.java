@@ -1,0 +1,111 @@
+package io.syncline.storage;
+
+import static io.syncline.storage.ReplicaFixture.mergeBatches;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.storage.batch.Acknowledgements;
+import io.syncline.storage.report.ViolationReview;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * An acknowledgement lasts exactly as long as its violation. Ana's line 1 breaks three constraints.
+ */
+class ViolationReviewTest {
+  private static final Acknowledgements.Filter ALL_ENTRIES =
+      new Acknowledgements.Filter(List.of(), List.of(), Long.MAX_VALUE);
+
+  @TempDir Path directory;
+  private ReplicaFixture fleet;
+  private Replica ana;
+
+  @BeforeEach
+  void createViolations() {
+    fleet = new ReplicaFixture(directory);
+    fleet.publishMigration(
+        """
+        CREATE TABLE job(id INTEGER PRIMARY KEY);
+        CREATE TABLE line(id INTEGER PRIMARY KEY, job_id INTEGER REFERENCES job(id), serial TEXT UNIQUE,
+          low INTEGER, high INTEGER, CHECK (line.low <= abs(high)))""");
+    ana = fleet.createReplica();
+    fleet.commitBatch(ana, "INSERT INTO job VALUES (1); INSERT INTO line VALUES (1, 1, 'S', 1, 9)");
+    Replica ben = fleet.joinFrom(ana);
+    fleet.commitBatch(ana, "UPDATE line SET serial = 'T', low = 8");
+    Batch batch =
+        fleet.commitBatch(
+            ben,
+            "DELETE FROM job; UPDATE line SET high = 2; INSERT INTO line VALUES (2, NULL, 'T', 0, 0)");
+    mergeBatches(ana, batch);
+    assertThat(countOpenEntries()).isEqualTo(3);
+  }
+
+  @AfterEach
+  void closeFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE job RENAME TO \"work order\"",
+        "ALTER TABLE line RENAME TO item",
+        "ALTER TABLE job RENAME id TO number",
+        "ALTER TABLE line RENAME job_id TO \"job id\"",
+        "ALTER TABLE line RENAME serial TO code",
+        "ALTER TABLE line RENAME high TO \"upper bound\"",
+        "UPDATE line SET serial = lower(serial)"
+      })
+  void keepsAcknowledgementsThroughAMigration(String sql) {
+    assertThat(createReview().markEntries(false, ALL_ENTRIES, true)).isEqualTo(3);
+
+    fleet.publishMigration(sql);
+    fleet.applyMigrations(ana);
+
+    assertThat(countOpenEntries()).isZero();
+    assertThat(createReview().markEntries(false, ALL_ENTRIES, false)).isEqualTo(3);
+  }
+
+  @Test
+  void listsAViolationThatRecurs() {
+    createReview().markEntries(false, ALL_ENTRIES, true);
+    Replica carl = fleet.joinFrom(ana);
+
+    mergeBatches(ana, fleet.commitBatch(carl, "INSERT INTO job VALUES (1)"));
+    assertThat(countOpenEntries()).isZero();
+    mergeBatches(ana, fleet.commitBatch(carl, "DELETE FROM job"));
+
+    assertThat(countOpenEntries()).isOne();
+  }
+
+  @Test
+  void convertsAcknowledgementsByDescription() {
+    new Acknowledgements(ana.getDatabase())
+        .markViolations(
+            createReview().listOpenEntries(false).stream()
+                .map(entry -> entry.id().withConstraint(entry.violation().constraint()))
+                .toList(),
+            true);
+    assertThat(countOpenEntries()).isZero();
+
+    fleet.publishMigration("ALTER TABLE job RENAME TO task");
+    fleet.applyMigrations(ana);
+
+    assertThat(countOpenEntries()).isZero();
+  }
+
+  private int countOpenEntries() {
+    createReview().updateWarning();
+    return createReview().listOpenEntries(/* includesAllSites= */ false).size();
+  }
+
+  private ViolationReview createReview() {
+    return new ViolationReview(ana.getDatabase(), ana.getSchema().getCatalog(), ana.getSiteId());
+  }
+}
