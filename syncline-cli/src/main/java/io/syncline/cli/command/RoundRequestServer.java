@@ -1,7 +1,9 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.command.RoundRequestFiles.LineKind;
+import io.syncline.cli.output.Logging;
 import io.syncline.core.SynclineException;
+import io.syncline.pages.sqlite.LockWait;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileLocks;
@@ -17,11 +19,14 @@ import java.nio.file.StandardWatchEventKinds;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,26 +110,45 @@ final class RoundRequestServer implements AutoCloseable {
             output.print(kind + " " + text.replace('\n', ' ') + "\n");
             output.flush();
           };
-      FutureTask<Integer> round = new FutureTask<>(() -> runner.runRound(lineWriter));
-      Thread roundThread = new Thread(round, "syncline-requested-round");
-      roundThread.start(); // It inherits the daemon status.
-      while (true) {
-        try {
-          lineWriter.accept(
-              LineKind.EXIT,
-              round.get(RoundRequestFiles.HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS).toString());
-          return;
-        } catch (ExecutionException e) {
-          lineWriter.accept(LineKind.REFUSAL, String.valueOf(e.getMessage()));
-          return;
-        } catch (TimeoutException e) {
-          SyncProgress progress = runner.takeProgress();
-          lineWriter.accept(
-              progress == null ? LineKind.HEARTBEAT : LineKind.PROGRESS,
-              progress == null
-                  ? ""
-                  : progress.phase() + " " + progress.doneCount() + " " + progress.totalCount());
-        }
+      Set<String> sentWarnings = ConcurrentHashMap.newKeySet();
+      Consumer<String> warningWriter =
+          warning -> {
+            if (sentWarnings.add(warning)) {
+              lineWriter.accept(LineKind.WARNING, warning);
+            }
+          };
+      Runnable endForwarding = Logging.forwardWarnings(warningWriter);
+      try {
+        runRound(lineWriter, warningWriter);
+      } finally {
+        endForwarding.run();
+      }
+    }
+  }
+
+  private void runRound(BiConsumer<LineKind, String> lineWriter, Consumer<String> warningWriter)
+      throws InterruptedException {
+    FutureTask<Integer> round = new FutureTask<>(() -> runner.runRound(lineWriter));
+    Thread roundThread = new Thread(round, "syncline-requested-round");
+    roundThread.start(); // It inherits the daemon status.
+    while (true) {
+      try {
+        lineWriter.accept(
+            LineKind.EXIT,
+            round.get(RoundRequestFiles.HEARTBEAT_MILLIS, TimeUnit.MILLISECONDS).toString());
+        return;
+      } catch (ExecutionException e) {
+        lineWriter.accept(LineKind.REFUSAL, String.valueOf(e.getMessage()));
+        return;
+      } catch (TimeoutException e) {
+        // The watcher logs a lock once, perhaps before this request.
+        LockWait.findProblem(site.getDatabaseFile()).ifPresent(warningWriter);
+        SyncProgress progress = runner.takeProgress();
+        lineWriter.accept(
+            progress == null ? LineKind.HEARTBEAT : LineKind.PROGRESS,
+            progress == null
+                ? ""
+                : progress.phase() + " " + progress.doneCount() + " " + progress.totalCount());
       }
     }
   }

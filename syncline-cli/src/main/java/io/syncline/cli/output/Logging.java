@@ -6,6 +6,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
+import java.util.function.Consumer;
 import java.util.logging.ConsoleHandler;
 import java.util.logging.ErrorManager;
 import java.util.logging.FileHandler;
@@ -59,6 +60,27 @@ public final class Logging {
     } catch (IOException exception) {
       SYNCLINE_LOGGER.log(Level.WARNING, "cannot write log files in " + logDirectory, exception);
     }
+  }
+
+  /** Also passes each warning to {@code consumer}, on any thread, until the result is run. */
+  public static Runnable forwardWarnings(Consumer<String> consumer) {
+    Handler handler =
+        new Handler() {
+          @Override
+          public void publish(LogRecord entry) {
+            if (entry.getLevel().intValue() >= Level.WARNING.intValue()) {
+              consumer.accept(new LineFormatter().formatMessage(entry));
+            }
+          }
+
+          @Override
+          public void flush() {}
+
+          @Override
+          public void close() {}
+        };
+    SYNCLINE_LOGGER.addHandler(handler);
+    return () -> SYNCLINE_LOGGER.removeHandler(handler);
   }
 
   private static void addHandler(Handler handler) {
