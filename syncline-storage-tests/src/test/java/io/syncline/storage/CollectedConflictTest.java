@@ -19,10 +19,14 @@ import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.row.GarbageCollectionHorizon;
+import io.syncline.storage.salvage.ReplicaSalvage;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -548,6 +552,45 @@ class CollectedConflictTest {
       new Conflicts(ana.getDatabase()).purgeConflicts(fleet.getEpochMillis() + 1);
       assertThat(listKinds()).isEmpty();
     }
+  }
+
+  /** Ben's backup precedes his collection, and Ana's write or also its delivery. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void judgesARestoredEditByTheFileThatMadeIt(boolean isWriteInBackup, boolean isRestoredTwice)
+      throws IOException {
+    Path backupFile = directory.resolve("backup.db");
+    Batch batch = sealBatch(ana);
+    ana.getSealedBatches().recordReceipt(1, batch.header().sequence(), 1, 1);
+    recordContactAfter(0);
+    mergeBatches(ben, isWriteInBackup ? new Batch[] {batch} : new Batch[0]);
+    recordCompleteness();
+    DatabaseFiles.copyPages(ben.getDatabase(), backupFile);
+    mergeBatches(ben, batch);
+    collectClocksAfter(ben, 14);
+    recordCompleteness();
+    fleet.executeSql(ben, UPDATE_SQL);
+
+    try (Replica first = restoreBackup(backupFile, ben, "first");
+        Replica second = restoreBackup(backupFile, first, "second")) {
+      mergeBatches(ana, sealBatch(isRestoredTwice ? second : first));
+    }
+
+    assertThat(queryRows(ana, "SELECT state FROM job WHERE id = 1")).containsExactly("'billed'");
+    assertThat(listKinds()).isEmpty();
+  }
+
+  private Replica restoreBackup(Path backupFile, Replica previous, String name) throws IOException {
+    Path siteDirectory = Files.createDirectory(directory.resolve(name));
+    Replica restored =
+        Replica.open(Files.copy(backupFile, siteDirectory.resolve("data.db")), fleet);
+    ReplicaSalvage.copyIntoBackup(
+        previous.getDatabase().getFile(),
+        restored,
+        siteDirectory,
+        hash -> Optional.empty(),
+        target -> {});
+    return restored;
   }
 
   private Batch deliverAndCollect() {

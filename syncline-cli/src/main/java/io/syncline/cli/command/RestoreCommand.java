@@ -2,10 +2,14 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.process.ExitCode;
 import io.syncline.core.util.Text;
+import io.syncline.storage.salvage.DeferredEditMarker;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
 import io.syncline.sync.site.Site;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,13 +48,21 @@ final class RestoreCommand extends BaseCommand {
   }
 
   private static String describeReplacedFiles(Backup.ReplacedFiles replaced) {
-    return Text.format(
-            "the previous files, with their local tables, are in %s; ", replaced.directory())
-        + (replaced.losses().isEmpty()
-            ? "the site has kept their unsent edits"
-            : Text.format(
-                "these were not kept: %2$s. Run 'syncline sync %1$s' to send the edits that only they hold,"
-                    + " or 'syncline export %1$s FILE' to write them as SQL",
-                replaced.directory(), String.join("; ", replaced.losses())));
+    List<String> parts = new ArrayList<>();
+    parts.add("the previous files, with their local tables, are in " + replaced.directory());
+    if (Files.exists(replaced.directory().resolve(DeferredEditMarker.MARKER_NAME))) {
+      parts.add(
+          "keep them until 'syncline status' no longer names them, because the site takes over their edits only once it has synced and has no drift");
+    } else if (replaced.losses().isEmpty()) {
+      parts.add("the site has kept their unsent edits");
+    }
+    if (!replaced.losses().isEmpty()) {
+      parts.add(
+          Text.format(
+              "these were not kept: %2$s. Run 'syncline sync %1$s' to send the edits that only they hold,"
+                  + " or 'syncline export %1$s FILE' to write them as SQL",
+              replaced.directory(), String.join("; ", replaced.losses())));
+    }
+    return String.join("; ", parts);
   }
 }

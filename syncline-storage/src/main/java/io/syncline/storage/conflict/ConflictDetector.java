@@ -168,6 +168,7 @@ public final class ConflictDetector {
    * but no shadowed row, so {@link #examineShadowedRow} never deletes them.
    */
   public static void deleteUnshadowedVersions(Database database) {
+    EditHorizons.clearRanges(database);
     database.execute(
         "DELETE FROM main._syncline_seen WHERE (table_id, row_key) NOT IN (SELECT table_id, row_key FROM main._syncline_shadowed)");
   }

@@ -242,6 +242,7 @@ public final class Conflicts {
   /** Deletes everything, for a copy of the file that becomes another site. */
   public void clear() {
     database.executeScript("DELETE FROM _syncline_conflict; DELETE FROM " + SeenRows.TABLE);
+    EditHorizons.clearRanges(database);
   }
 
   /** Returns the least key at or after {@code key} that has a conflict. */

@@ -14,7 +14,6 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -50,13 +49,10 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
   private final Database database;
   private final SeenRows seenRows;
   private final long horizonClock;
-  private final long impliedCompleteMillis;
-  private final long completeMillis;
-  private final long previousCompleteMillis;
-  private final long advanceSequence;
+  private final List<EditHorizons.EditRange> ranges;
 
-  /** The greatest clock of the recorded edits that have {@link #previousCompleteMillis}. */
-  private long maxPreviousClock;
+  /** For each of {@link #ranges}, the greatest clock of the recorded edits up to its end. */
+  private final long[] maxRangeClocks;
 
   /**
    * The replica's clocks, and above them the rows that this seal has annotated; for a shadowed row,
@@ -78,14 +74,8 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     this.database = database;
     seenRows = new SeenRows(database);
     horizonClock = GarbageCollectionHorizon.readHorizon(database).clock();
-    impliedCompleteMillis =
-        DeliveryTimes.computeImpliedCompleteMillis(
-            Timestamp.toEpochMillis(horizonClock),
-            new Metadata(database).getLong(DeliveryTimes.HISTORY_MILLIS));
-    CompletenessWatermark completeness = new CompletenessWatermark(database);
-    completeMillis = completeness.getCompleteMillis();
-    previousCompleteMillis = completeness.getPreviousMillis();
-    advanceSequence = completeness.getAdvanceSequence();
+    ranges = EditHorizons.listRanges(database);
+    maxRangeClocks = new long[ranges.size() - 1];
     clocks = new RowClocks(database);
   }
 
@@ -124,8 +114,10 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
 
   /** Call for each edit in commit order, before adding it to the {@link BatchBuilder}. */
   public void recordEdit(UnsealedEdit edit) {
-    if (edit.sequence() <= advanceSequence) {
-      maxPreviousClock = Math.max(maxPreviousClock, edit.change().getMaxClock());
+    for (int index = 0; index < maxRangeClocks.length; index++) {
+      if (edit.sequence() <= ranges.get(index).lastSequence()) {
+        maxRangeClocks[index] = Math.max(maxRangeClocks[index], edit.change().getMaxClock());
+      }
     }
     if (hasShadowedRowsByTableId.computeIfAbsent(edit.tableId(), seenRows::hasRows)) {
       pendingEdits
@@ -333,20 +325,25 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
    */
   private Timestamp addHorizon(Timestamp replacedTime, Timestamp editTime, RowState seen) {
     boolean isCollected = SeenRows.isMarkedCollected(replacedTime);
-    if (horizonClock == 0
-        || (!isCollected && (replacedTime.clock() != 0 || seen.deleteTime() != null))) {
+    if (!isCollected && (replacedTime.clock() != 0 || seen.deleteTime() != null)) {
+      return replacedTime;
+    }
+    int index = 0;
+    while (index < maxRangeClocks.length && editTime.clock() > maxRangeClocks[index]) {
+      index++;
+    }
+    EditHorizons.EditRange range = ranges.get(index);
+    if (range.horizonClock() == 0) {
       return replacedTime;
     }
     Timestamp time =
         ReplacedTime.addHorizon(
             isCollected ? Timestamp.ZERO : replacedTime,
             editTime,
-            Timestamp.toEpochMillis(horizonClock) + 1);
-    long editCompleteMillis =
-        editTime.clock() <= maxPreviousClock ? previousCompleteMillis : completeMillis;
-    return completeMillis == 0 || editCompleteMillis >= impliedCompleteMillis
+            Timestamp.toEpochMillis(range.horizonClock()) + 1);
+    return range.completeMillis() < 0
         ? time
-        : ReplacedTime.addCompleteness(time, editTime, editCompleteMillis);
+        : ReplacedTime.addCompleteness(time, editTime, range.completeMillis());
   }
 
   /** A row without a clock existed if its first edit is not an INSERT. */

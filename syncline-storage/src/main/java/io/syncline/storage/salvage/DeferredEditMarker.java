@@ -100,7 +100,7 @@ public record DeferredEditMarker(
             "%1$s has unsent edits that this site cannot send, because schema version %2$d was published again with other effects; run 'syncline export %1$s FILE', apply the script, and delete %3$s",
             directory, schemaVersion, directory.resolve(MARKER_NAME))
         : Text.format(
-            "%s has unsent edits, which this site sends when it syncs with schema version %d and without drift",
+            "%s has unsent edits or others that this site lacks, which it takes over and sends when it syncs with schema version %d and without drift",
             directory, schemaVersion);
   }
 

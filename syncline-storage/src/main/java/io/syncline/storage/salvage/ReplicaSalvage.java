@@ -12,6 +12,7 @@ import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.conflict.Conflicts;
+import io.syncline.storage.conflict.EditHorizons;
 import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.conflict.UnexaminedPeriod;
 import io.syncline.storage.integrity.FileWarnings;
@@ -230,13 +231,13 @@ public final class ReplicaSalvage {
       return;
     }
     if (!targetSchema.findDrift().isEmpty()) {
-      deferEdits("'syncline repair' has undone the backup's schema changes outside a migration");
+      deferEdits();
     } else if (target.getSiteId() == Migration.AUTHOR_SITE_ID
         && copySchema.getVersion() > targetSchema.getLatestVersion()) {
       // A restore of headquarters is also the remedy for a forked chain of migrations.
-      deferEdits("it has received schema version " + copySchema.getVersion());
+      deferEdits();
     } else if (!tryMigrateTarget(target.getSiteId() != Migration.AUTHOR_SITE_ID)) {
-      deferEdits("it syncs, which schema version " + copySchema.getVersion() + " needs");
+      deferEdits();
     } else {
       boolean isCopyNewer = hasCopyAllBatches();
       new SealedBatchTransfer(copy, target, report).copyBatches();
@@ -285,12 +286,15 @@ public final class ReplicaSalvage {
     if (copy.replica().getOutbox().isEmpty() || !isRowMissing()) {
       return false;
     }
-    deferEdits("it syncs, because they follow an update of a row that it has yet to receive");
+    deferEdits();
     return true;
   }
 
-  /** The target continues the copy's clock evidence, for the {@link DeferredClockCheck}. */
-  private void deferEdits(String condition) {
+  /**
+   * It is no loss, and the marker has its own warning. The target continues the copy's clock
+   * evidence, for the {@link DeferredClockCheck}.
+   */
+  private void deferEdits() {
     if (!copy.isAnyDamaged("_syncline_clock_event")) {
       SalvageReport.tryStep(
           () -> {
@@ -303,8 +307,6 @@ public final class ReplicaSalvage {
             copySchema.getVersion(),
             copySchema.getSchemaHash(copySchema.getVersion()))
         .writeMarker();
-    report.addLoss(
-        Text.format("%s (the site sends them from there once %s)", UNSENT_EDITS, condition));
   }
 
   /** Returns false if {@code awaitsClocks} and a migration's rows need collected row clocks. */
@@ -381,6 +383,22 @@ public final class ReplicaSalvage {
       return;
     } else if (hasEdits && copy.isAnyDamaged("_syncline_clock_event")) {
       report.addLoss("the record of clock changes");
+    }
+    if (hasEdits
+        && copy.hasAllRowClocks()
+        && copySchema.getVersion() == targetSchema.getVersion()) {
+      long lastSequence = target.getOutbox().getLastSequence();
+      long offset = lastSequence - copy.replica().getOutbox().getLastSequence();
+      SalvageReport.tryStep(
+          () ->
+              target.runWithoutFsync(
+                  () ->
+                      EditHorizons.copyRanges(
+                          copy.getDatabase(),
+                          target.getDatabase(),
+                          backupSequence,
+                          lastSequence,
+                          offset)));
     }
     PendingEditApplier work = target.getSnapshotLoader().getUnsentWork();
     for (Table table : targetSchema.getCatalog().getLiveTables()) {
