@@ -134,7 +134,7 @@ class LostWorkTest {
     Path replacedDirectory = root.resolve("ana/replaced-1");
     assertThat(fleet.runCommand("restore", "ana", backupFile).standardError())
         .contains(
-            "not kept: the unsent edits",
+            "the site takes over their edits by itself",
             "'syncline repair'",
             "'syncline sync " + replacedDirectory,
             "'syncline export " + replacedDirectory);

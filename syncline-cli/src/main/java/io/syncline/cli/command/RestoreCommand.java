@@ -50,19 +50,19 @@ final class RestoreCommand extends BaseCommand {
   private static String describeReplacedFiles(Backup.ReplacedFiles replaced) {
     List<String> parts = new ArrayList<>();
     parts.add("the previous files, with their local tables, are in " + replaced.directory());
-    if (Files.exists(replaced.directory().resolve(DeferredEditMarker.MARKER_NAME))) {
+    boolean isDeferred = Files.exists(replaced.directory().resolve(DeferredEditMarker.MARKER_NAME));
+    if (isDeferred) {
       parts.add(
-          "keep them until 'syncline status' no longer names them, because the site takes over their edits only once it has synced and has no drift");
-    } else if (replaced.losses().isEmpty()) {
-      parts.add("the site has kept their unsent edits");
+          "the site takes over their edits by itself, once it has synced and 'syncline repair' has undone any drift, so keep them while 'syncline status' names them");
     }
     if (!replaced.losses().isEmpty()) {
-      parts.add(
-          Text.format(
-              "these were not kept: %2$s. Run 'syncline sync %1$s' to send the edits that only they hold,"
-                  + " or 'syncline export %1$s FILE' to write them as SQL",
-              replaced.directory(), String.join("; ", replaced.losses())));
+      parts.add("these were not kept: " + String.join("; ", replaced.losses()));
+    } else if (!isDeferred) {
+      return parts.get(0) + "; the site has kept their unsent edits";
     }
-    return String.join("; ", parts);
+    return Text.format(
+        "%2$s. To send the edits that only they hold now, run 'syncline sync %1$s' while the site is stopped,"
+            + " or 'syncline export %1$s FILE' to write them as SQL",
+        replaced.directory(), String.join("; ", parts));
   }
 }
