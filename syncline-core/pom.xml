@@ -20,7 +20,7 @@
       <version>${protobuf.version}</version>
     </dependency>
     <dependency>
-      <!-- Reads the raw monotonic clock. It is loaded only once a clock error has been seen. -->
+      <!-- Reads the raw monotonic clock, and takes open-file-description locks for the driver. -->
       <groupId>net.java.dev.jna</groupId>
       <artifactId>jna</artifactId>
       <version>5.17.0</version>

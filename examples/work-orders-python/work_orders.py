@@ -15,6 +15,7 @@ def open_database(site_directory: Path) -> sqlite3.Connection:
     uri = (site_directory.resolve() / "data.db").as_uri() + "?mode=rw"
     connection = sqlite3.connect(uri, uri=True, timeout=BUSY_TIMEOUT_SECONDS, isolation_level="IMMEDIATE")
     connection.execute("PRAGMA synchronous = FULL")
+    connection.execute("PRAGMA fullfsync = ON")  # On macOS, fsync alone leaves a commit in the disk's cache.
     connection.execute("PRAGMA foreign_keys = ON")
     return connection
 

@@ -22,7 +22,7 @@ REPORT_SQL = "SELECT count(*) FROM job AS x JOIN job AS y ON x.hours < y.hours"
 BUSY_TIMEOUT_S = 15
 
 
-def save_beside_report(fleet: Fleet, is_control: bool) -> None:
+def save_beside_report(fleet: Fleet, is_control: bool, report_sql: str = REPORT_SQL) -> None:
     fleet.start_headquarters(SCHEMA_SQL)
     fleet.add_devices("a")
     command = [
@@ -31,7 +31,7 @@ def save_beside_report(fleet: Fleet, is_control: bool) -> None:
         get_class_path(),
         PROGRAM_PATH,
         f"jdbc:syncline:{fleet.root / 'a'}",
-        REPORT_SQL,
+        report_sql,
         str(is_control),
     ]
     report = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
@@ -52,4 +52,5 @@ def save_beside_report(fleet: Fleet, is_control: bool) -> None:
     check_equal(outcome, "saved", f"a save 3 s after the start of the query, with a busy timeout of {BUSY_TIMEOUT_S} s")
 
 
-run_scenario(save_beside_report)
+if __name__ == "__main__":
+    run_scenario(save_beside_report)

@@ -9,12 +9,12 @@ import org.sqlite.SQLiteConnection;
 
 /**
  * Reads a file during a commit, which continues at the end of input. Arguments: the JDBC URL, the
- * file.
+ * file, the SQL that begins the transaction.
  */
 public class ReadFilesInCommit {
   public static void main(String[] arguments) throws Exception {
     try (Connection connection = DriverManager.getConnection(arguments[0])) {
-      connection.setAutoCommit(false);
+      connection.createStatement().executeUpdate(arguments[2]);
       connection.createStatement().execute("INSERT INTO job VALUES (1)");
       connection
           .unwrap(SQLiteConnection.class)
@@ -34,7 +34,7 @@ public class ReadFilesInCommit {
                 @Override
                 public void onRollback() {}
               });
-      connection.commit();
+      connection.createStatement().executeUpdate("COMMIT");
     }
   }
 }

@@ -16,7 +16,9 @@ public class RunLongQuery {
       connection.setAutoCommit(false);
       System.out.println("started");
       try (ResultSet rows = statement.executeQuery(arguments[1])) {
-        rows.next();
+        while (rows.next()) {
+          rows.getObject(1);
+        }
       }
       connection.commit();
     }

@@ -2,7 +2,7 @@ package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
 import io.syncline.pages.file.LockMonitor;
-import java.sql.Connection;
+import io.syncline.pages.file.WriteLockKeeper;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientConnectionException;
 
@@ -13,20 +13,60 @@ import java.sql.SQLNonTransientConnectionException;
  */
 final class ConnectionLocks {
   private static final String CONNECTION_FAILURE_STATE = "08006";
+  private static final int SPILL_KIBIBYTES = 64 << 10;
   private static final String INVALID_QUERY_OUTCOME = "the open query can have inconsistent rows";
 
-  private final Connection connection;
+  private final SynclineConnection connection;
   private final SharedSite site;
   private final LockMonitor monitor;
   private final OpenQueries openQueries;
+  private final WriteLockKeeper keeper;
   private long initialLossCount;
+  private boolean canSpill;
 
   ConnectionLocks(
-      Connection connection, SharedSite site, LockMonitor monitor, OpenQueries openQueries) {
+      SynclineConnection connection,
+      SharedSite site,
+      LockMonitor monitor,
+      OpenQueries openQueries) {
     this.site = site;
     this.connection = connection;
     this.monitor = monitor;
     this.openQueries = openQueries;
+    keeper = new WriteLockKeeper(monitor);
+  }
+
+  /** Call before a write or commit, if the connection certainly holds the write lock. */
+  void keepWriteLock() throws SQLException {
+    if (!keeper.isKept()) {
+      keeper.keepLock();
+      checkWrite();
+      setSpilling(keeper.isKept());
+    }
+  }
+
+  /** Call before a write of a transaction that may not hold the write lock yet. */
+  void prepareDeferredWrite() throws SQLException {
+    setSpilling(keeper.isKept());
+  }
+
+  boolean isWriteLockKept() {
+    return keeper.isKept();
+  }
+
+  /** Call once the transaction has ended. */
+  void releaseWriteLock() {
+    keeper.releaseLock();
+  }
+
+  /** No lock check precedes a spill of changed pages to the WAL, so it needs a kept write lock. */
+  private void setSpilling(boolean isEnabled) throws SQLException {
+    if (isEnabled != canSpill && monitor.canDetectLoss()) {
+      connection
+          .getDatabase()
+          ._exec("PRAGMA main.cache_spill = " + (isEnabled ? -SPILL_KIBIBYTES : Integer.MAX_VALUE));
+      canSpill = isEnabled;
+    }
   }
 
   /** Call before a transaction takes its first lock. */
@@ -42,7 +82,7 @@ final class ConnectionLocks {
         });
   }
 
-  /** Call before a statement inside a transaction. A write can spill pages to the WAL. */
+  /** Call before a statement inside a transaction. */
   void checkWrite() throws SQLException {
     runCheck("the transaction was rolled back", this::checkNoLoss);
   }
@@ -87,7 +127,7 @@ final class ConnectionLocks {
     runCheck(
         "the commit may or may not be stored",
         () -> {
-          if (monitor.readIndexLossCount() != initialLossCount) {
+          if (monitor.readIndexLossCount() != initialLossCount && !keeper.isKept()) {
             LockMonitor.recordUnlockedWrite(
                 site.getDatabaseFile(), site.getClock().getEpochMillis());
             throw new SynclineException(LockMonitor.LOCK_LOSS_PROBLEM);

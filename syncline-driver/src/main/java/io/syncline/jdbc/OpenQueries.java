@@ -25,6 +25,11 @@ final class OpenQueries {
 
     @Nullable Object[] copyParameters();
 
+    /**
+     * Prepares the statement for another execution after an error, on which sqlite-jdbc closes it.
+     */
+    default void recompileIfClosed() throws SQLException {}
+
     /** Returns whether the statement stopped on a row and its result set is not open yet. */
     boolean isResultWaiting();
 

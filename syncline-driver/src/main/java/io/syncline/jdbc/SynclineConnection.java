@@ -78,8 +78,7 @@ final class SynclineConnection extends JDBC4Connection {
     isInitialized = true;
     getDatabase()._exec(Database.ENABLE_FULL_FSYNC_SQL);
     if (database.getLockMonitor().canDetectLoss()) {
-      // No lock check precedes a spill to the WAL, so changed pages stay in memory until the
-      // commit.
+      // ConnectionLocks permits spilling to the WAL once it keeps the write lock.
       getDatabase()._exec("PRAGMA main.cache_spill = " + Integer.MAX_VALUE);
     }
     if (database.isPartitioned()) {
@@ -126,7 +125,10 @@ final class SynclineConnection extends JDBC4Connection {
     openQueries.endResult(statement);
     SqlCall<T> trackedCall =
         () -> {
-          T result = call.call();
+          T result =
+              sql.access() == Access.READ
+                  ? transactions.getLease().callQuery(statement, call)
+                  : upsertRewriter.callWithCurrentTargets(statement, sql, call);
           if (statement.getRows() instanceof SynclineResultSet rows) {
             rows.setLocks(sql.access() == Access.READ ? transactions.getLocks() : null);
           }
@@ -415,6 +417,7 @@ final class SynclineConnection extends JDBC4Connection {
         transactions.closeWalGuard();
         super.close();
       } finally {
+        transactions.getLocks().releaseWriteLock();
         site.release();
       }
     }

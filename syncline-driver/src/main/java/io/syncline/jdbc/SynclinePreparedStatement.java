@@ -217,6 +217,13 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
   }
 
   @Override
+  public void recompileIfClosed() throws SQLException {
+    if (pointer.isClosed()) {
+      compileSql(sql);
+    }
+  }
+
+  @Override
   public boolean isResultWaiting() {
     return resultsWaiting;
   }

@@ -63,6 +63,9 @@ final class TransactionControl {
   /** Whether that transaction can have changed the schema. */
   private boolean hasDefinition;
 
+  /** Whether the running statement had a transaction of its own, whose commit was checked. */
+  private boolean hasConfirmedCommit;
+
   private boolean isRollbackPending;
   private boolean isAutoCommit = true;
   private boolean isReadOnly;
@@ -89,7 +92,7 @@ final class TransactionControl {
             connection, site.getDatabaseFile(), openQueries, sharedDatabase.getWalVerifier());
     locks = new ConnectionLocks(connection, site, sharedDatabase.getLockMonitor(), openQueries);
     triggerGuard = new LocalTriggerGuard(connection, site.getDatabaseFile());
-    lease = new WriteLockLease(connection, restarts);
+    lease = new WriteLockLease(connection, restarts, locks);
   }
 
   WriteLockLease getLease() {
@@ -158,6 +161,18 @@ final class TransactionControl {
       locks.checkQuery(isTransactionExpected);
       return statement.call();
     }
+    try {
+      return runInTransaction(sql, statement);
+    } catch (SQLException | RuntimeException | Error e) {
+      if (locks.isWriteLockKept() && !database.isClosed() && !isInTransaction()) {
+        locks.releaseWriteLock(); // The error has ended the transaction.
+      }
+      throw e;
+    }
+  }
+
+  private <T> T runInTransaction(CheckedSql sql, SqlCall<T> statement) throws SQLException {
+    Access access = sql.access();
     T result;
     boolean isDeferred;
     try {
@@ -188,10 +203,10 @@ final class TransactionControl {
     }
     if (!isTransactionExpected && access != Access.READ) {
       lease.endLease();
+      boolean isConfirmed = locks.isWriteLockKept() || hasConfirmedCommit;
+      locks.releaseWriteLock();
       reportCommit(isDeferred);
-      if (!isReadOnly
-          && access != Access.ROLLBACK
-          && (access != Access.WRITE || hasOtherDatabase)) {
+      if (!isReadOnly && !isConfirmed && access != Access.ROLLBACK) {
         locks.confirmCommit();
       }
     }
@@ -211,6 +226,7 @@ final class TransactionControl {
     lease.endLease();
     isRollbackPending = true;
     tryStatement(rollbackStatement);
+    locks.releaseWriteLock();
     isRollbackPending = false;
     isTransactionExpected = false;
     endRestartProtection();
@@ -246,6 +262,7 @@ final class TransactionControl {
     while (true) {
       try {
         prepareTransaction(sql);
+        hasConfirmedCommit = false;
         if (access == Access.WRITE
             && !isTransactionExpected
             && (!hasOtherDatabase || triggerGuard.targetsMainDatabase())) {
@@ -254,7 +271,7 @@ final class TransactionControl {
 
         T result =
             !isImmediate && (!isReadOnly || access.isMaintenance())
-                ? restarts.callProtected(sql, statement)
+                ? callDeferred(sql, statement)
                 : statement.call();
         if (access == Access.BEGIN) {
           database._exec("ROLLBACK");
@@ -271,6 +288,22 @@ final class TransactionControl {
     }
   }
 
+  /** A deferred transaction certainly holds the write lock once it has changed a row of data.db. */
+  private <T> T callDeferred(CheckedSql sql, SqlCall<T> statement) throws SQLException {
+    if (sql.access() == Access.WRITE || sql.access().isMaintenance()) {
+      locks.prepareDeferredWrite();
+    }
+    long changeCount = database.total_changes();
+    T result = restarts.callProtected(sql, statement);
+    if (isTransactionExpected
+        && sql.access() == Access.WRITE
+        && !hasOtherDatabase
+        && database.total_changes() != changeCount) {
+      locks.keepWriteLock();
+    }
+    return result;
+  }
+
   private static SQLiteException addBusyAdvice(SQLiteException failure) {
     return new SQLiteException(
         failure.getMessage()
@@ -284,6 +317,7 @@ final class TransactionControl {
     Access access = sql.access();
     reconcileState(sql);
     if (!isTransactionExpected) {
+      locks.releaseWriteLock();
       isImmediate = false;
       hasDefinition = false;
       lease.endLease();
@@ -306,6 +340,9 @@ final class TransactionControl {
       if (access != Access.READ && access != Access.COMMIT && access != Access.ROLLBACK) {
         lease.retainLock();
       }
+      if (isImmediate && access != Access.READ && access != Access.ROLLBACK && !lease.isExpired()) {
+        locks.keepWriteLock();
+      }
       return;
     } else if (access == Access.MAINTENANCE
         || (access == Access.READ && !isSerializable && !isReadOnly)) {
@@ -324,6 +361,8 @@ final class TransactionControl {
       startWriteTransaction();
       if (access == Access.READ) {
         lease.startLease();
+      } else if (access == Access.WRITE) {
+        locks.keepWriteLock();
       }
     } else if (access == Access.WRITE && site.claimCommitPoint()) {
       callInOwnTransaction(this::recordCommitPoint);
@@ -334,6 +373,7 @@ final class TransactionControl {
   private <T> T callInOwnTransaction(SqlCall<T> statement) throws SQLException {
     restarts.beginImmediateTransaction();
     try {
+      locks.keepWriteLock();
       T result;
       try {
         result = statement.call();
@@ -352,6 +392,8 @@ final class TransactionControl {
       } finally {
         locks.confirmCommit();
       }
+      locks.releaseWriteLock();
+      hasConfirmedCommit = true;
       return result;
     } catch (SQLException | RuntimeException | Error e) {
       if (!database.isClosed()) {

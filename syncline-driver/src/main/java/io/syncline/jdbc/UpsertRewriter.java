@@ -33,6 +33,7 @@ import java.util.stream.Collectors;
  */
 final class UpsertRewriter {
   private static final int MAX_CACHED_COUNT = 64;
+  private static final String TARGET_MISMATCH_MESSAGE = "ON CONFLICT clause does not match";
   private static final String SELECT_DEFINITIONS_SQL =
       "SELECT sql FROM main.sqlite_schema WHERE tbl_name = ? COLLATE NOCASE"
           + " AND (type = 'table' OR name GLOB ?) ORDER BY type DESC, rowid DESC";
@@ -60,6 +61,26 @@ final class UpsertRewriter {
   /** Returns the text to execute. Call it in the transaction that runs {@code statement}. */
   String getExecutableSql(CheckedSql statement) throws SQLException {
     return mayBeUpsert(statement) ? getExecutableSql(statement.text()) : statement.text();
+  }
+
+  /**
+   * Calls {@code execution}, which rewrites and runs {@code sql}. In a deferred transaction, a
+   * merge can change the predicates while it waits for the write lock. It then runs again.
+   */
+  <T> T callWithCurrentTargets(OpenQueries.Query statement, CheckedSql sql, SqlCall<T> execution)
+      throws SQLException {
+    while (true) {
+      try {
+        return execution.call();
+      } catch (SQLException e) {
+        if (!String.valueOf(e.getMessage()).contains(TARGET_MISMATCH_MESSAGE)
+            || !mayBeUpsert(sql)
+            || connection.readSchemaGeneration() == cachedSchemaGeneration) {
+          throw e;
+        }
+        statement.recompileIfClosed();
+      }
+    }
   }
 
   /** Like {@link #rewriteSql}, but cached. Call it in the transaction that runs {@code sql}. */
@@ -111,7 +132,7 @@ final class UpsertRewriter {
               .filter(definition -> matchesIndex(sql, clause, definitions.get(0), definition))
               .findFirst();
       if (indexSql.isPresent()) {
-        addPredicate(result, clause, EnforcingIndexSql.getGeneratedPredicate(indexSql.get()));
+        addPredicate(result, clause, indexSql.get());
       }
       if (clause.columns.isEmpty()
           ? hasExemptRows(constraints, definitions)
@@ -187,9 +208,16 @@ final class UpsertRewriter {
         .orElse(List.of());
   }
 
-  private static void addPredicate(StringBuilder sql, Clause clause, String predicate) {
+  private static void addPredicate(StringBuilder sql, Clause clause, String indexSql) {
+    String predicate = EnforcingIndexSql.getGeneratedPredicate(indexSql);
     if (clause.predicate.isEmpty()) {
       sql.insert(clause.action.start(), " WHERE " + predicate + " ");
+    } else if (!SqlStatement.parse(EnforcingIndexSql.removeGeneratedPredicate(indexSql))
+        .containsSequence("WHERE")) {
+      // SQLite ignores the predicate of a target whose index is declared without one.
+      if (clause.predicate.stream().noneMatch(token -> token.text().matches("[?:@$].*"))) {
+        sql.replace(clause.predicate.get(0).start(), clause.action.start(), predicate + " ");
+      }
     } else {
       sql.insert(clause.action.start(), ") AND " + predicate + " ");
       sql.insert(clause.predicate.get(0).start(), '(');
@@ -202,16 +230,22 @@ final class UpsertRewriter {
       return false;
     }
     String target = sql.substring(clause.columns.get(0).start(), clause.action.start());
+    TokenCursor cursor = new TokenCursor(Tokenizer.tokenize(sql));
+    cursor.skipPast("INTO");
+    cursor.readQualifiedName();
+    String alias = cursor.skipIfAt("AS") ? "AS " + cursor.readToken().text() : "";
     String declaredSql = EnforcingIndexSql.removeGeneratedPredicate(indexSql);
     if (matchesByInputs.size() > MAX_CACHED_COUNT) {
       matchesByInputs.clear();
     }
     return matchesByInputs.computeIfAbsent(
-        List.of(target, tableSql, declaredSql),
-        unused -> !canCompile(target, tableSql, "") && canCompile(target, tableSql, declaredSql));
+        List.of(alias, target, tableSql, declaredSql),
+        unused ->
+            !canCompile(alias, target, tableSql, "")
+                && canCompile(alias, target, tableSql, declaredSql));
   }
 
-  private static boolean canCompile(String target, String tableSql, String indexSql) {
+  private static boolean canCompile(String alias, String target, String tableSql, String indexSql) {
     TableDefinition table = TableDefinition.parse(tableSql);
     String values =
         table.columns().stream()
@@ -222,8 +256,9 @@ final class UpsertRewriter {
       database.executeScript(tableSql + "\n;" + indexSql);
       database.prepare(
           Text.format(
-              "INSERT INTO %s VALUES (%s) ON CONFLICT(%s DO NOTHING",
+              "INSERT INTO %s %s VALUES (%s) ON CONFLICT(%s DO NOTHING",
               SqlText.quoteIdentifier(SqlStatement.parse(tableSql).getObjectName()),
+              alias,
               values,
               target));
       return true;

@@ -1,14 +1,20 @@
 package io.syncline.jdbc;
 
+import io.syncline.core.sql.SqlText;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.LoggerFactory;
+import org.sqlite.ProgressHandler;
+import org.sqlite.core.Codes;
 import org.sqlite.core.DB;
 import org.sqlite.jdbc4.JDBC4PreparedStatement;
 
@@ -21,6 +27,7 @@ import org.sqlite.jdbc4.JDBC4PreparedStatement;
  */
 final class WriteLockLease {
   private static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int INSTRUCTIONS_PER_CHECK = 10_000;
   private static final String SERIALIZATION_FAILURE_STATE = "40001";
 
   private enum State {
@@ -32,15 +39,33 @@ final class WriteLockLease {
 
   private final SynclineConnection connection;
   private final WalRestartControl restarts;
+  private final ConnectionLocks locks;
   private final ReadSet readSet = new ReadSet();
   private State state = State.INACTIVE;
   private long startNanos;
   private long initialChangeCount;
   private boolean isTimerPending;
+  private boolean canStopQuery;
+  private boolean hasStoppedQuery;
 
-  WriteLockLease(SynclineConnection connection, WalRestartControl restarts) {
+  WriteLockLease(SynclineConnection connection, WalRestartControl restarts, ConnectionLocks locks)
+      throws SQLException {
     this.connection = connection;
     this.restarts = restarts;
+    this.locks = locks;
+    ProgressHandler.setHandler(
+        connection,
+        INSTRUCTIONS_PER_CHECK,
+        new ProgressHandler() {
+          @Override
+          protected int progress() {
+            hasStoppedQuery =
+                canStopQuery
+                    && state == State.HELD
+                    && System.nanoTime() - startNanos >= DURATION_NANOS;
+            return hasStoppedQuery ? 1 : 0;
+          }
+        });
   }
 
   /** Call after taking a write lock that the application has not requested. */
@@ -60,22 +85,48 @@ final class WriteLockLease {
     }
   }
 
+  boolean isExpired() {
+    return state == State.EXPIRED;
+  }
+
   void recordQuery(String sql, OpenQueries.Query query) {
     if (state != State.INACTIVE) {
       readSet.addQuery(sql, query.copyParameters());
     }
   }
 
+  /**
+   * Calls {@code execution}, which runs {@code query} up to its first row. The timer cannot end the
+   * lease meanwhile, so the query stops when it is due, and runs again without the lock.
+   */
+  <T> T callQuery(OpenQueries.Query query, SqlCall<T> execution) throws SQLException {
+    canStopQuery = state == State.HELD;
+    try {
+      return execution.call();
+    } catch (SQLException e) {
+      if (!hasStoppedQuery || e.getErrorCode() != Codes.SQLITE_INTERRUPT) {
+        throw e;
+      }
+    } finally {
+      canStopQuery = false;
+      hasStoppedQuery = false;
+    }
+    query.recompileIfClosed();
+    connection.checkNotCancelled();
+    releaseLock();
+    return execution.call();
+  }
+
   /** Holds the write lock until the transaction ends. A failure can roll the transaction back. */
   void retainLock() throws SQLException {
     if (state == State.EXPIRED) {
-      long dataVersion = readDataVersion();
+      List<String> dataVersions = readDataVersions();
       Optional<String> expectedHash = readSet.hashResults(connection);
       connection.getOpenQueries().detachQueries();
       connection.getDatabase()._exec("ROLLBACK");
       restarts.beginImmediateTransaction();
       try {
-        if (readDataVersion() != dataVersion
+        if (!readDataVersions().equals(dataVersions)
             && (expectedHash.isEmpty() || !expectedHash.equals(readSet.hashResults(connection)))) {
           throw new SQLTransactionRollbackException(
               "this transaction released the write lock after 2 seconds without a write, and a later commit can have changed"
@@ -90,8 +141,21 @@ final class WriteLockLease {
     endLease();
   }
 
-  private long readDataVersion() throws SQLException {
-    return Long.parseLong(connection.queryTexts("PRAGMA main.data_version").get(0));
+  private List<String> readDataVersions() throws SQLException {
+    List<String> versions = new ArrayList<>();
+    for (String name : listDatabaseNames()) {
+      versions.addAll(connection.queryTexts("PRAGMA " + name + ".data_version"));
+    }
+    return versions;
+  }
+
+  /** Returns the quoted names of the main and the attached databases. */
+  private List<String> listDatabaseNames() throws SQLException {
+    return connection
+        .queryTexts("SELECT name FROM pragma_database_list WHERE name <> 'temp'")
+        .stream()
+        .map(SqlText::quoteIdentifier)
+        .toList();
   }
 
   /** The task gets its own thread, because it waits for the connection's running statement. */
@@ -131,10 +195,14 @@ final class WriteLockLease {
       endLease(); // A function in a query has written.
       return;
     }
-    try (PreparedStatement query =
-            new JDBC4PreparedStatement(connection, "SELECT 1 FROM main.sqlite_schema");
+    String sql =
+        listDatabaseNames().stream()
+            .map(name -> "(SELECT 1 FROM " + name + ".sqlite_schema)")
+            .collect(Collectors.joining(", ", "SELECT ", ""));
+    try (PreparedStatement query = new JDBC4PreparedStatement(connection, sql);
         ResultSet unused = query.executeQuery()) {
       database._exec("ROLLBACK; BEGIN");
+      locks.releaseWriteLock();
       state = State.EXPIRED;
     }
   }

@@ -4,6 +4,7 @@ import static io.syncline.jdbc.TestFleet.executeSql;
 import static io.syncline.jdbc.TestFleet.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.syncline.core.time.Clock;
 import io.syncline.pages.file.LockMonitor;
@@ -18,7 +19,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.sqlite.SQLiteCommitListener;
 import org.sqlite.SQLiteConnection;
+import org.sqlite.core.DB;
 
 @Timeout(120)
 @EnabledOnOs(OS.LINUX)
@@ -128,41 +133,94 @@ class LockTest extends FleetTestBase {
           () -> {
             replica.getDatabase().execute(INSERT);
             readSiteFile("data.db-shm");
+            assertThat(canOtherProcessWrite()).isFalse();
           };
       assertThatThrownBy(() -> replica.getDatabase().runInTransaction(work))
           .hasMessageContaining("outside SQLite");
-      assertThat(LockMonitor.listWarnings(replica.getDatabase().getFile())).hasSize(1);
+      assertThat(LockMonitor.listWarnings(replica.getDatabase().getFile())).isEmpty();
       assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
     }
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void reportsLossOfLocksDuringCommit(boolean isAutoCommit) throws Exception {
-    Path file = fleet.getHeadquartersDirectory().resolve("data.db");
+  @ValueSource(
+      strings = {
+        "%s",
+        "BEGIN; %s; COMMIT",
+        "BEGIN DEFERRED; %s; COMMIT",
+        "SAVEPOINT s; %s; RELEASE s"
+      })
+  void keepsWriteLockDuringCommit(String template) throws Exception {
     try (Connection connection = DriverManager.getConnection(url)) {
-      connection.setAutoCommit(isAutoCommit);
-      connection
-          .unwrap(SQLiteConnection.class)
-          .addCommitListener(
-              new SQLiteCommitListener() {
-                @Override
-                public void onCommit() {
-                  readSiteFile("data.db-shm");
-                }
+      executeSql(connection, "INSERT INTO work_order(title) VALUES ('first')");
+      List<Boolean> otherWrites = new ArrayList<>();
+      runDuringCommits(
+          connection,
+          () -> {
+            readSiteFile("data.db");
+            readSiteFile("data.db-shm");
+            otherWrites.add(canOtherProcessWrite());
+          });
+      executeSql(connection, template.replace("%s", INSERT));
+      assertThat(otherWrites).containsOnly(false);
+      assertThat(canOtherProcessWrite()).isTrue();
+      assertThat(queryColumn(connection, SELECT_IDS)).hasSize(2);
+    }
+    assertThat(LockMonitor.listWarnings(getDatabaseFile())).isEmpty();
+  }
 
-                @Override
-                public void onRollback() {}
-              });
-
-      assertThatThrownBy(
-              () -> {
-                executeSql(connection, INSERT);
-                connection.setAutoCommit(true);
-              })
+  /** The driver cannot tell which database such a transaction has locked. */
+  @Test
+  void reportsLossOfLocksDuringDeferredCommitBesideTempTable() throws Exception {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      executeSql(connection, "CREATE TEMP TABLE draft(body); BEGIN DEFERRED;" + INSERT);
+      runDuringCommits(connection, () -> readSiteFile("data.db-shm"));
+      assertThatThrownBy(() -> executeSql(connection, "COMMIT"))
           .hasMessageContainingAll("may or may not be stored", "outside SQLite");
     }
-    assertThat(LockMonitor.listWarnings(file)).singleElement().asString().contains("can be lost");
+    assertThat(LockMonitor.listWarnings(getDatabaseFile()))
+        .singleElement()
+        .asString()
+        .contains("can be lost");
+  }
+
+  /** Every way to end a transaction, also by an error, releases the lock that the driver keeps. */
+  @Test
+  void holdsWriteLockOnlyInsideTransaction() throws Exception {
+    List<String> statements =
+        List.of(
+            INSERT,
+            INSERT,
+            "BEGIN",
+            "BEGIN IMMEDIATE",
+            "BEGIN DEFERRED",
+            "COMMIT",
+            "ROLLBACK",
+            "SAVEPOINT s",
+            "RELEASE s",
+            "ROLLBACK TO s",
+            SELECT_IDS,
+            "INSERT INTO local_tag VALUES (NULL)",
+            "INSERT OR ROLLBACK INTO local_tag VALUES (NULL)",
+            "INSERT OR FAIL INTO local_tag VALUES (1), (NULL)",
+            "PRAGMA user_version = 1");
+    Random random = new Random(1);
+    try (Connection connection = DriverManager.getConnection(url)) {
+      executeSql(connection, "CREATE TABLE local_tag(name NOT NULL)");
+      DB database = connection.unwrap(SQLiteConnection.class).getDatabase();
+      int idleCount = 0;
+      for (int index = 0; index < 300; index++) {
+        String sql = statements.get(random.nextInt(statements.size()));
+        catchThrowable(() -> executeSql(connection, sql));
+        if (catchThrowable(() -> database._exec("BEGIN; COMMIT")) == null) {
+          idleCount++;
+          try (Database other = Database.open(getDatabaseFile(), Clock.SYSTEM)) {
+            other.executeScript("PRAGMA busy_timeout = 30000; BEGIN IMMEDIATE; ROLLBACK");
+          }
+        }
+      }
+      assertThat(idleCount).isGreaterThan(30);
+    }
   }
 
   @Test
@@ -206,6 +264,42 @@ class LockTest extends FleetTestBase {
       executeSql(connection, "DELETE FROM work_order; RELEASE s");
       checkpoint.get();
       assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
+    }
+  }
+
+  private static void runDuringCommits(Connection connection, Runnable action) throws SQLException {
+    connection
+        .unwrap(SQLiteConnection.class)
+        .addCommitListener(
+            new SQLiteCommitListener() {
+              @Override
+              public void onCommit() {
+                action.run();
+              }
+
+              @Override
+              public void onRollback() {}
+            });
+  }
+
+  private Path getDatabaseFile() {
+    return fleet.getHeadquartersDirectory().resolve("data.db");
+  }
+
+  private boolean canOtherProcessWrite() {
+    try {
+      return new ProcessBuilder(
+                  "sqlite3",
+                  getDatabaseFile().toString(),
+                  ".timeout 1000",
+                  "BEGIN IMMEDIATE; ROLLBACK")
+              .start()
+              .onExit()
+              .join()
+              .exitValue()
+          == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -3,6 +3,7 @@ package io.syncline.jdbc;
 import static io.syncline.jdbc.TestFleet.executeSql;
 import static io.syncline.jdbc.TestFleet.queryColumn;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.time.Clock;
@@ -17,6 +18,8 @@ import java.sql.SQLTransactionRollbackException;
 import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.sqlite.Function;
+import org.sqlite.SQLiteConnection;
 
 class TransactionTest extends FleetTestBase {
   private Connection connection;
@@ -139,6 +144,45 @@ class TransactionTest extends FleetTestBase {
     assertThat(queryColumn(connection, SELECT_IDS)).isEmpty();
     connection.commit();
     assertThat(queryColumn(connection, SELECT_IDS)).hasSize(1);
+  }
+
+  @Test
+  void slowPreparedQueryReleasesLockAndKeepsItsSnapshot() throws Exception {
+    CountDownLatch queryStart = new CountDownLatch(1);
+    CompletableFuture<Void> commit = new CompletableFuture<>();
+    Function.create(
+        connection.unwrap(SQLiteConnection.class),
+        "is_committed",
+        new Function() {
+          @Override
+          protected void xFunc() throws SQLException {
+            queryStart.countDown();
+            result(commit.isDone() ? 1 : 0);
+          }
+        });
+    commit.completeAsync(
+        () -> {
+          assertThatNoException()
+              .isThrownBy(
+                  () -> {
+                    queryStart.await();
+                    executeAfterLockRelease(INSERT);
+                  });
+          return null;
+        });
+    connection.setAutoCommit(false);
+    try (var query =
+        connection.prepareStatement(
+            "WITH RECURSIVE delay(value) AS (SELECT ? UNION ALL SELECT value FROM delay WHERE NOT is_committed())"
+                + " SELECT max(value) + (SELECT count(*) FROM work_order) FROM delay")) {
+      query.setInt(1, 7);
+      var rows = query.executeQuery();
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getInt(1)).isEqualTo(7);
+    }
+    commit.get();
+    assertThatThrownBy(() -> executeSql(connection, "DELETE FROM work_order"))
+        .isInstanceOf(SQLTransactionRollbackException.class);
   }
 
   private void executeAfterLockRelease(String sql) throws SQLException {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import org.slf4j.LoggerFactory;
 
 /**
  * Detects that an embedding application has closed a descriptor of the database or its wal-index,
@@ -35,10 +36,19 @@ public final class LockMonitor implements AutoCloseable {
   private final SharedByteLock indexLock;
   private volatile long lossCount;
 
+  /** The database and its wal-index. Empty if this system cannot keep their locks. */
+  private final List<LockPreservingFile> keptFiles;
+
   private LockMonitor(Path file) throws IOException {
     this.file = file;
     databaseLock = new SharedByteLock(file, false, DATABASE_SHARED_LOCK_OFFSET);
     indexLock = new SharedByteLock(Path.of(file + "-shm"), true, INDEX_SHARED_LOCK_OFFSET);
+    keptFiles =
+        !indexLock.isObservable() || !DescriptionLocks.isSupported()
+            ? List.of()
+            : List.of(
+                LockPreservingFile.openFile(file, false),
+                LockPreservingFile.openFile(Path.of(file + "-shm"), true));
   }
 
   /** A connection of this process must have read {@code file}, and must outlive the monitor. */
@@ -103,7 +113,39 @@ public final class LockMonitor implements AutoCloseable {
     return indexLock.isObservable();
   }
 
-  private static Optional<LockMonitor> findMonitor(Path file) {
+  boolean canKeepWriteLock() {
+    return !keptFiles.isEmpty();
+  }
+
+  /** See {@link WriteLockKeeper}. Returns false if another process has taken one of the locks. */
+  synchronized boolean tryKeepWriteLock(int offset) {
+    try {
+      boolean isKept =
+          keptFiles.get(0).tryKeepLock(DATABASE_SHARED_LOCK_OFFSET, false)
+              && keptFiles.get(1).tryKeepLock(INDEX_SHARED_LOCK_OFFSET, false)
+              && keptFiles.get(1).tryKeepLock(offset, /* isWriteLocked= */ true);
+      if (isKept) {
+        return true;
+      }
+    } catch (IOException e) {
+      // Some file systems lack such locks. A loss is still detected.
+      LoggerFactory.getLogger(LockMonitor.class).debug("cannot keep the locks on {}", file, e);
+    }
+    releaseKeptLocks();
+    return false;
+  }
+
+  synchronized void releaseKeptLocks() {
+    for (LockPreservingFile keptFile : keptFiles) {
+      try {
+        keptFile.releaseKeptLocks();
+      } catch (IOException e) {
+        LoggerFactory.getLogger(LockMonitor.class).debug("cannot unlock {}", file, e);
+      }
+    }
+  }
+
+  static Optional<LockMonitor> findMonitor(Path file) {
     if (MONITORS.isEmpty()) {
       return Optional.empty();
     }

@@ -40,6 +40,9 @@ final class LockPreservingFile implements PositionalFile {
   /** Guarded by the first descriptor. */
   private @Nullable FileLock sharedLock;
 
+  /** Guarded by the first descriptor. */
+  private @Nullable DescriptionLocks descriptionLocks;
+
   /** One file position, guarded by this object's monitor. */
   private final class Descriptor {
     private @Nullable RandomAccessFile handle;
@@ -199,11 +202,43 @@ final class LockPreservingFile implements PositionalFile {
     }
   }
 
+  /**
+   * Takes an open-file-description read lock on the byte at {@code position}. With {@code
+   * isWriteLocked}, it first downgrades the process's lock on it.
+   */
+  boolean tryKeepLock(long position, boolean isWriteLocked) throws IOException {
+    synchronized (descriptors[0]) {
+      if (descriptionLocks == null) {
+        if (!isAtPath()) {
+          return false;
+        }
+        descriptionLocks = new DescriptionLocks(file);
+      }
+      return (!isWriteLocked || descriptionLocks.tryDowngradeProcessLock(position))
+          && descriptionLocks.tryLockShared(position);
+    }
+  }
+
+  /** Releases the locks of {@link #tryKeepLock}. */
+  void releaseKeptLocks() throws IOException {
+    synchronized (descriptors[0]) {
+      if (descriptionLocks != null) {
+        descriptionLocks.unlockAll();
+      }
+    }
+  }
+
   private Descriptor selectDescriptor() {
     return descriptors[Math.floorMod(THREAD_INDEX.get(), descriptors.length)];
   }
 
   private void closeDescriptors() throws IOException {
+    synchronized (descriptors[0]) {
+      if (descriptionLocks != null) {
+        descriptionLocks.close();
+        descriptionLocks = null;
+      }
+    }
     for (Descriptor descriptor : descriptors) {
       synchronized (descriptor) {
         if (descriptor.handle != null) {

@@ -43,7 +43,8 @@ final class SharedByteLock implements AutoCloseable {
     this.offset = offset;
     inode = LockPreservingFile.readInode(file);
     if (Files.isDirectory(INFO_DIRECTORY)) {
-      rangePattern = Pattern.compile(":" + Files.getAttribute(file, "unix:ino") + " (\\d+) (\\d+)");
+      rangePattern =
+          Pattern.compile("POSIX.*:" + Files.getAttribute(file, "unix:ino") + " (\\d+) (\\d+)");
       if (!isHeld(rangePattern)) {
         rangePattern = null;
       }

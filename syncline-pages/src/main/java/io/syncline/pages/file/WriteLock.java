@@ -39,6 +39,7 @@ final class WriteLock {
   private final BooleanSupplier isCheckpointRunning;
   private final LongSupplier waitLimitMillis = LockWaitLimit.getLimitMillis();
   private final BooleanSupplier hasLostLocks;
+  private final WriteLockKeeper keeper;
   private boolean isHeld;
 
   /** Whether the last acquisition passed {@link #checkLocks}, so that writes can have followed. */
@@ -54,6 +55,7 @@ final class WriteLock {
     this.isCheckpointRunning = isCheckpointRunning;
     this.connection = connection;
     hasLostLocks = LockMonitor.watchLocks(connection.getFile());
+    keeper = WriteLockKeeper.createKeeper(connection.getFile());
     this.clock = clock;
     pauseEndNanos = clock.getMonotonicNanos();
     releaseNanos = pauseEndNanos - MIN_PAUSE_NANOS;
@@ -81,6 +83,7 @@ final class WriteLock {
       pollLock();
     }
     isHeld = true;
+    keeper.keepLock();
     acquireNanos = clock.getMonotonicNanos();
     if (acquireNanos - releaseNanos >= MIN_PAUSE_NANOS) {
       burstStartNanos = acquireNanos;
@@ -122,8 +125,13 @@ final class WriteLock {
   synchronized void releaseLock() {
     if (isHeld) {
       isHeld = false;
-      connection.execute("COMMIT");
-      if (hadLocks && hasLostLocks.getAsBoolean()) {
+      boolean wasKept = keeper.isKept();
+      try {
+        connection.execute("COMMIT");
+      } finally {
+        keeper.releaseLock();
+      }
+      if (hadLocks && !wasKept && hasLostLocks.getAsBoolean()) {
         LockMonitor.recordUnlockedWrite(connection.getFile(), clock.getEpochMillis());
       }
       long nowNanos = clock.getMonotonicNanos();

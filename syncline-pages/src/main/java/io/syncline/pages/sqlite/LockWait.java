@@ -64,13 +64,15 @@ public final class LockWait implements AutoCloseable {
     return holder;
   }
 
-  /** Empty where the system does not list its locks, as Linux does. */
+  /**
+   * Empty where the system does not list its locks, as Linux does. The driver holds a read lock.
+   */
   private static Optional<String> readHolder(Path file) {
     try {
       Matcher lock =
           Pattern.compile(
                   Text.format(
-                      "(?m)^\\d+: POSIX +ADVISORY +WRITE +([1-9]\\d*) \\S+:%s %d ",
+                      "(?m)^\\d+: POSIX +ADVISORY +(?:READ|WRITE) +([1-9]\\d*) \\S+:%s %d ",
                       Files.getAttribute(Path.of(file.toRealPath() + "-shm"), "unix:ino"),
                       WRITE_LOCK_OFFSET))
               .matcher(Files.readString(Path.of("/proc/locks")));

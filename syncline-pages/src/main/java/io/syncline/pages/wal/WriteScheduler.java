@@ -1,7 +1,9 @@
 package io.syncline.pages.wal;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.file.LockMonitor;
+import io.syncline.pages.file.WriteLockKeeper;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.LockWait;
 import io.syncline.pages.sqlite.StorageException;
@@ -9,6 +11,7 @@ import io.syncline.pages.sqlite.TransactionScheduler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 
@@ -42,6 +45,10 @@ public final class WriteScheduler implements TransactionScheduler {
   private long acquireMillis;
   private long releaseMillis;
   private BooleanSupplier hasLostLocks = () -> false;
+  private @Nullable WriteLockKeeper keeper;
+
+  /** Whether no other process can have written since the transaction began. */
+  private boolean isExclusive;
 
   /** {@code sleeper} blocks the calling thread for the given nanoseconds. */
   public WriteScheduler(WalManager walManager, Clock clock, LongConsumer sleeper) {
@@ -75,9 +82,21 @@ public final class WriteScheduler implements TransactionScheduler {
     try (LockWait unused = LockWait.startWait(database.getFile(), clock)) {
       walManager.beginTransaction(database);
     }
+    keeper = WriteLockKeeper.createKeeper(database.getFile());
+    keeper.keepLock();
+    isExclusive = keeper.isKept() && !checkLoss();
     acquireMillis = getNowMillis();
     if (getRemainingPauseMillis() <= 0) {
       waitStartMillis = acquireMillis;
+    }
+  }
+
+  /** {@link #checkCommit} repeats a failed check, when it can roll the transaction back. */
+  private boolean checkLoss() {
+    try {
+      return hasLostLocks.getAsBoolean();
+    } catch (SynclineException e) {
+      return true;
     }
   }
 
@@ -93,9 +112,12 @@ public final class WriteScheduler implements TransactionScheduler {
 
   @Override
   public void endTransaction(Database database) {
+    if (keeper != null) {
+      keeper.releaseLock();
+    }
     releaseMillis = getNowMillis();
     walManager.endTransaction(database);
-    if (hasLostLocks.getAsBoolean()) {
+    if (hasLostLocks.getAsBoolean() && !isExclusive) {
       LockMonitor.recordUnlockedWrite(database.getFile(), clock.getEpochMillis());
     }
     if (isCacheStale) {

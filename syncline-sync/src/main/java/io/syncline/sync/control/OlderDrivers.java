@@ -8,12 +8,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds the JDBC driver of an earlier release that does not sync. It opens only {@code data.db}, so
  * only its clock thread distinguishes it from a plain client. That needs Linux's {@code /proc}.
  */
 final class OlderDrivers {
+  private static final Pattern INFO_PATH = Pattern.compile("/proc/\\d+/fdinfo/(\\d+)");
+
   private OlderDrivers() {}
 
   static boolean isConnected(Path databaseFile, Clock clock) {
@@ -35,13 +42,45 @@ final class OlderDrivers {
             processId ->
                 processId != ProcessHandle.current().pid()
                     && hasClockThread(processId)
-                    && hasOpenFile(processId, databaseFile));
+                    && hasOpenFile(processId, databaseFile)
+                    && canMonitorFile(processId, databaseFile));
   }
 
   private static boolean hasOpenFile(long processId, Path file) {
     File[] descriptors = new File("/proc/" + processId + "/fd").listFiles();
     return descriptors != null
         && Arrays.stream(descriptors).anyMatch(descriptor -> refersToFile(descriptor, file));
+  }
+
+  /**
+   * From release 0.3.0, the driver keeps the fdinfo file of a descriptor open for each of its
+   * sites. A process that has such files, but none for {@code file}, is only a plain client of
+   * that.
+   */
+  private static boolean canMonitorFile(long processId, Path file) {
+    File directory = new File("/proc/" + processId + "/fd");
+    List<File> monitoredDescriptors =
+        Stream.ofNullable(directory.listFiles())
+            .flatMap(Arrays::stream)
+            .flatMap(descriptor -> findMonitoredName(descriptor).stream())
+            .map(name -> new File(directory, name))
+            .toList();
+    return monitoredDescriptors.isEmpty()
+        || monitoredDescriptors.stream()
+            .anyMatch(
+                descriptor ->
+                    refersToFile(descriptor, file)
+                        || refersToFile(descriptor, Path.of(file + "-shm")));
+  }
+
+  /** Returns the name of the descriptor whose fdinfo file is open as {@code descriptor}. */
+  private static Optional<String> findMonitoredName(File descriptor) {
+    try {
+      Matcher matcher = INFO_PATH.matcher(Files.readSymbolicLink(descriptor.toPath()).toString());
+      return matcher.matches() ? Optional.of(matcher.group(1)) : Optional.empty();
+    } catch (IOException e) {
+      return Optional.empty(); // The descriptor was closed.
+    }
   }
 
   private static boolean refersToFile(File descriptor, Path file) {
