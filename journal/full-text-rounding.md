@@ -16,7 +16,8 @@ and with up to 17 since. Sync and a client therefore removed other tokens than t
 | The same, with text outside 0.001 to 8e9 | Chosen. 40,000 random values have equal text in 3.40 and 3.54 |
 
 `FullTextValues` wraps what triggers write to the column. External content is read through a view that rounds alike, so `'rebuild'`
-and a plain DELETE agree with the triggers. A migration runs without the view, which would block `DROP COLUMN`.
+and a plain DELETE agree with the triggers. Each `ALTER TABLE` of a migration runs without the view, which would block `DROP COLUMN`.
+The first version removed it for all steps, so a transform's triggers deleted unrounded tokens. It also left the view out of the copy on which `migrate` runs a file, which now has the declared index.
 
 The first version changed the definitions while FTS5 still buffered a migration's tokens, and the next write failed with "constraint failed". A savepoint now flushes them.
 

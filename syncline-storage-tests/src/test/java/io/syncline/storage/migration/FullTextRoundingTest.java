@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bundled SQLite and the system's, which is 3.40 on Debian 12, share a full-text index. */
 class FullTextRoundingTest {
@@ -107,6 +108,38 @@ class FullTextRoundingTest {
       assertThat(runClient(site.getDatabase(), vocabularySql)).isEqualTo("1");
       assertThat(runClient(site.getDatabase(), "DELETE FROM invoice;" + vocabularySql))
           .isEqualTo("0");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM invoice WHERE id = (SELECT min(id) FROM invoice); INSERT INTO local_search(local_search) VALUES ('rebuild')",
+        "UPDATE invoice SET amount = (SELECT avg(amount) FROM invoice) WHERE id < 5; ALTER TABLE invoice DROP extra",
+        "UPDATE invoice SET amount = amount / 3",
+        """
+        CREATE TABLE next(id INTEGER PRIMARY KEY, notes TEXT NOT NULL, amount REAL);
+        INSERT INTO next SELECT id, coalesce(notes, ''), amount / 7 FROM invoice;
+        DROP TABLE invoice; ALTER TABLE next RENAME TO invoice""",
+        """
+        CREATE TABLE next(id INTEGER PRIMARY KEY, notes TEXT, amount REAL);
+        INSERT INTO next SELECT id + 1000, notes, amount FROM invoice;
+        DROP TABLE invoice; ALTER TABLE next RENAME TO invoice"""
+      })
+  void migrationWithLateEditKeepsIndexValid(String sql) throws IOException {
+    try (MigrationFleet fleet = new MigrationFleet(directory)) {
+      fleet.migrate(TABLE_SQL);
+      fleet.migrate(formatIndex(EXTERNAL_SQL, INSERT_SQL, DELETE_SQL, INSERT_SQL, DELETE_SQL));
+      fleet.editRows(fleet.headquarters, formatInserts(0));
+      fleet.syncAll();
+      fleet.editRows(fleet.laptop, formatInserts(1));
+      fleet.migrate(sql);
+      for (Replica site : fleet.replicas) {
+        assertThat(site.getSchema().findBrokenLocalObjects()).isEmpty();
+        runClient(
+            site.getDatabase(),
+            "INSERT INTO local_search(local_search, rank) VALUES ('integrity-check', 1)");
+      }
     }
   }
 

@@ -65,24 +65,87 @@ public final class FullTextRounding {
 
   /** Adds the missing rounding, and rebuilds each full-text table that lacked some. */
   public static void applyRounding(Database database, Catalog catalog) {
-    new FullTextRounding(database, catalog, Set.of()).applyChanges(Set.of(), name -> false);
+    new FullTextRounding(database, catalog, Set.of()).applyChanges(name -> false);
   }
 
   /**
-   * Runs the {@code steps} of a migration without the views, which could make them fail, and then
-   * adds the rounding. {@code isUsed} tells whether the steps name a table, and so can have filled
-   * it without rounding.
+   * Runs the {@code steps} of a migration, and then adds the rounding. {@code isUsed} tells whether
+   * the steps name a table, and so can have filled it without rounding.
    */
   public static void runSteps(
       Database database, Catalog catalog, Predicate<String> isUsed, Runnable steps) {
-    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
-    List<SchemaObject> tables = objects.stream().filter(FullTextRounding::hasRoundingView).toList();
-    storeDefinitions(database, tables.stream().map(FullTextRounding::restoreContentName).toList());
-    objects.stream().filter(FullTextRounding::isRoundingView).forEach(view -> view.drop(database));
-    steps.run();
     Set<String> names =
-        tables.stream().map(table -> foldCase(table.name())).collect(Collectors.toSet());
-    new FullTextRounding(database, catalog, names).applyChanges(Set.copyOf(objects), isUsed);
+        listTablesWithView(database).stream()
+            .map(table -> foldCase(table.name()))
+            .collect(Collectors.toSet());
+    steps.run();
+    new FullTextRounding(database, catalog, names).applyChanges(isUsed);
+  }
+
+  /**
+   * Runs {@code alteration}, which a view could make fail, and keeps the views that still compile.
+   */
+  public static void runWithoutViews(Database database, Runnable alteration) {
+    if (database.queryLong(
+            "SELECT 1 FROM sqlite_schema WHERE name GLOB ?",
+            SchemaObject.ROUNDING_VIEW_PREFIX + "*")
+        == 0) {
+      alteration.run();
+      return;
+    }
+    List<SchemaObject> tables = listTablesWithView(database);
+    List<SchemaObject> views = removeViews(database);
+    alteration.run();
+    for (SchemaObject view : views) {
+      database.executeScript(view.sql());
+      if (ReferenceRules.findCompileError(database, "SELECT * FROM " + quoteIdentifier(view.name()))
+          .isPresent()) {
+        view.drop(database);
+      }
+    }
+    storeDefinitions(
+        database,
+        tables.stream()
+            .filter(
+                table ->
+                    SchemaObject.find(
+                            database, "view", table.findContentToken().orElseThrow().getName())
+                        .isPresent())
+            .toList());
+  }
+
+  /**
+   * Restores the declared definitions in {@code database}, a private copy, and the tokens to match.
+   */
+  public static void removeRounding(Database database) {
+    List<SchemaObject> tables = listTablesWithView(database);
+    removeViews(database);
+    storeDefinitions(
+        database,
+        SchemaObject.readApplicationObjects(database).stream()
+            .filter(object -> !FullTextValues.removeRounding(object.sql()).equals(object.sql()))
+            .map(trigger -> trigger.withSql(FullTextValues.removeRounding(trigger.sql())))
+            .toList());
+    tables.forEach(table -> rebuildTable(database, table.name(), Set.of()));
+  }
+
+  /** Gives each full-text table its declared content, and returns the dropped views. */
+  private static List<SchemaObject> removeViews(Database database) {
+    storeDefinitions(
+        database,
+        listTablesWithView(database).stream().map(FullTextRounding::restoreContentName).toList());
+    List<SchemaObject> views =
+        SchemaObject.readApplicationObjects(database).stream()
+            .filter(FullTextRounding::isRoundingView)
+            .toList();
+    views.forEach(view -> view.drop(database));
+    return views;
+  }
+
+  private static List<SchemaObject> listTablesWithView(Database database) {
+    return SchemaObject.readApplicationObjects(database).stream()
+        .filter(FullTextRounding::hasRoundingView)
+        .toList();
   }
 
   private void planRounding(FullTextTable table) {
@@ -122,8 +185,7 @@ public final class FullTextRounding {
         .toList();
   }
 
-  /** Restoring one of {@code previousObjects} needs no rebuild. */
-  private void applyChanges(Set<SchemaObject> previousObjects, Predicate<String> isUsed) {
+  private void applyChanges(Predicate<String> isUsed) {
     List<SchemaObject> changes = listChangedObjects();
     listStaleViews().forEach(view -> view.drop(database));
     changes.stream()
@@ -136,13 +198,12 @@ public final class FullTextRounding {
           Optional<SchemaObject> view = table.createContentView(columnNames);
           if (isUsed.test(name)
               || changes.stream()
-                  .filter(object -> !previousObjects.contains(object))
                   .anyMatch(
                       object ->
                           object.belongsTo(name)
                               || isWriter(object, name)
                               || view.equals(Optional.of(object)))) {
-            rebuildTable(name, view.isPresent() ? Set.of() : columnNames);
+            rebuildTable(database, name, view.isPresent() ? Set.of() : columnNames);
           }
         });
   }
@@ -150,7 +211,7 @@ public final class FullTextRounding {
   /**
    * Rebuilds the table {@code name}, and rounds the values that it stores in {@code storedNames}.
    */
-  private void rebuildTable(String name, Set<String> storedNames) {
+  private static void rebuildTable(Database database, String name, Set<String> storedNames) {
     String table = quoteIdentifier(name);
     try {
       database.executeScript(Text.format("INSERT INTO main.%1$s(%1$s) VALUES ('rebuild')", table));
