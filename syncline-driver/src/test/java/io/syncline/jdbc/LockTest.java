@@ -211,7 +211,7 @@ class LockTest extends FleetTestBase {
       int idleCount = 0;
       for (int index = 0; index < 300; index++) {
         String sql = statements.get(random.nextInt(statements.size()));
-        catchThrowable(() -> executeSql(connection, sql));
+        var unused = catchThrowable(() -> executeSql(connection, sql));
         if (catchThrowable(() -> database._exec("BEGIN; COMMIT")) == null) {
           idleCount++;
           try (Database other = Database.open(getDatabaseFile(), Clock.SYSTEM)) {
