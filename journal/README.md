@@ -94,6 +94,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Recovery without evidence](recovery-without-evidence.md) | What does a site do when only another one has the timestamps, rows or edits that it needs? |
 | [Snapshot costs](snapshot-costs.md) | Where do catch-up, backup and join spend their time? |
 | [Missing rows](missing-rows.md) | When must an update wait for its row's INSERT? |
+| [Limits of holds and moves](hold-proofs.md) | Which waits, partial transactions and losses of moved rows can no program avoid? |
 | [Apply pipeline](apply-pipeline.md) | Which batches must commit together, what proves that a row has arrived, and where does a cold sync spend its time? |
 | [CPU time of a warm sync](merge-cpu.md) | Which stages take the CPU time of a warm sync, and what did each change save? |
 | [Dead depots](dead-depots.md) | When may a log drop entries that some depot lacks? |

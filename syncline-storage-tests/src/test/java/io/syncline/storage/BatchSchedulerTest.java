@@ -449,6 +449,40 @@ class BatchSchedulerTest {
   }
 
   @Test
+  @ExpectedFailure("hold16")
+  void showsNoPartOfATransactionWhoseRowIsLost() {
+    Replica reader = fleet.joinFrom(source);
+    insertJob(headquarters, 1, 0);
+    Replica updater = fleet.joinFrom(source);
+    updateJobs(updater, "TRUE", 1);
+    insertJob(updater, 2, 1);
+    pullStreams(reader, 1);
+
+    new AwaitedWrites(reader.getDatabase()).skipLostWrites(fleet.getEpochMillis() + 11 * 60_000);
+    reader.replayBatches();
+
+    assertThat(readLedger(reader)).contains(1, 2);
+    assertThat(readInsertIds(reader, "state = 1")).containsKey(1);
+  }
+
+  @Test
+  @ExpectedFailure("hold17")
+  void holdsUpdateOfAReinsertedRowWhoseClockIsCollected() {
+    insertJob(headquarters, 1, 0);
+    Replica reader = fleet.joinFrom(source);
+    Replica updater = fleet.joinFrom(source);
+    deleteJob(headquarters, 1, 0);
+    insertJob(headquarters, 1, 0);
+    pullStreams(updater, 0);
+    collectClocks(updater);
+    updateJobs(updater, "TRUE", 1);
+
+    pullStreams(reader, 1);
+
+    assertThat(readLedger(reader)).containsExactly(0);
+  }
+
+  @Test
   void rejectsBatchWithTruncatedCut() {
     Batch batch = fleet.commitBatch(headquarters, "INSERT INTO ledger VALUES (0)");
     Batch damaged =
