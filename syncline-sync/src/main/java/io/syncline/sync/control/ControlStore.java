@@ -285,6 +285,8 @@ public final class ControlStore implements AutoCloseable {
   /** Records that the file came from a backup, and so may lack records that this site had. */
   public void markRestored() {
     RecordStates.writeOwnState(this, RecordState.RESTORED);
+    // The directory can still have the marker that a backup's fingerprint describes.
+    Incarnation.invalidateIncarnation(this);
   }
 
   @Override
@@ -393,11 +395,7 @@ public final class ControlStore implements AutoCloseable {
             "{} is damaged; its valid records are kept, and other sites supply the rest; check the disk",
             database.getFile());
     List<Signed> revocations = view.listRevocations();
-    file.rebuildTables(
-        () -> {
-          markRestored();
-          Incarnation.invalidateIncarnation(this);
-        });
+    file.rebuildTables(this::markRestored);
     view =
         database.callInSnapshot(() -> table.advanceView(new FleetView(identityFile.credentials())));
     addRecords(revocations);
