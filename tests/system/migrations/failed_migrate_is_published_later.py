@@ -42,7 +42,7 @@ def abandon_failed_migration(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(SCHEMA_SQL)
     fleet.add_depot("north")
     fleet.add_devices("ana")
-    time.sleep(SETTLE_DELAY_S)  # Headquarters appoints north as a voter.
+    wait_until(lambda: "depot, voter" in fleet.run_command("fleet", HEADQUARTERS).stdout, "north is a voter")
 
     abandoned_file = fleet.root / "migrations/V2__drop_hours.sql"
     abandoned_file.write_text("ALTER TABLE job DROP hours")

@@ -9,6 +9,7 @@ import io.syncline.sync.consensus.NoQuorumException;
 import io.syncline.sync.consensus.Quorum;
 import io.syncline.sync.consensus.RollbackGuard;
 import io.syncline.sync.consensus.Voter;
+import io.syncline.sync.consensus.WithdrawnBallots;
 import io.syncline.sync.control.ControlProto.BallotBody;
 import io.syncline.sync.control.ControlProto.ChainEntry;
 import io.syncline.sync.control.ControlProto.Signed;
@@ -20,6 +21,7 @@ import io.syncline.sync.enrollment.Authority;
 import io.syncline.sync.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +31,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Appends to the chain by single-decree Paxos on each position. An entry that an earlier or a
  * concurrent proposer may have had accepted is completed first, and the change is then drafted
- * again on top of it. Confined to the event loop; used for one operation.
+ * again on top of it. The exception is an entry of {@link WithdrawnBallots}. Confined to the event
+ * loop; used for one operation.
  */
 final class ChainPublisher {
   private static final int MAX_ATTEMPT_COUNT = 12;
@@ -44,6 +47,10 @@ final class ChainPublisher {
   private final RollbackGuard guard;
   private final long incarnation;
   private final DepotSessions sessions;
+
+  /** The ballots of this operation for an entry that no other operation can have decided. */
+  private final Set<Long> ownBallotNumbers = new HashSet<>();
+
   private long highestBallotNumber;
   private int attemptCount;
 
@@ -100,9 +107,24 @@ final class ChainPublisher {
   CompletableFuture<Void> publishChange(Change change) {
     return confirmChain(service)
         .thenCompose(unused -> attemptChange(change))
+        .exceptionallyCompose(this::withdrawBallots)
         .thenCompose(unused -> sessions.flushRecords(siteIds -> hasQuorum(siteIds, true)))
         .<Void>thenApply(siteIds -> null)
         .whenComplete((result, failure) -> sessions.closeSessions());
+  }
+
+  /** Keeps a later operation from completing the change, and repeats {@code failure}. */
+  private CompletableFuture<Void> withdrawBallots(Throwable failure) {
+    Set<Long> numbers = Set.copyOf(ownBallotNumbers);
+    return numbers.isEmpty()
+        ? CompletableFuture.failedFuture(failure)
+        : service
+            .submitTask(
+                () -> {
+                  new WithdrawnBallots(store).addNumbers(numbers);
+                  return true;
+                })
+            .thenCompose(unused -> CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Void> attemptChange(Change change) {
@@ -190,22 +212,38 @@ final class ChainPublisher {
               if (promises.isEmpty()) {
                 return CompletableFuture.completedFuture(false);
               }
-              Signed entry = findAcceptedEntry(promises).orElse(proposal.entry());
+              Optional<Ballot> accepted = findAcceptedBallot(promises);
               return service
-                  .submitTask(() -> checkResidualBlocks(entry))
-                  .thenCompose(
-                      checked ->
-                          runPhase(
-                              request.toBuilder().setEntry(checked).build(), proposal.quorum()))
-                  .thenCompose(votes -> commitIfAccepted(entry, votes, proposal));
+                  .submitTask(
+                      () ->
+                          accepted.filter(
+                              ballot ->
+                                  !new WithdrawnBallots(store).containsNumber(ballot.getNumber())))
+                  .thenCompose(binding -> requestAcceptance(request, binding, proposal));
             });
+  }
+
+  /** Proposes the entry of the {@code binding} ballot, or else that of {@code proposal}. */
+  private CompletableFuture<Boolean> requestAcceptance(
+      BallotBody request, Optional<Ballot> binding, Proposal proposal) {
+    Signed entry = binding.map(ballot -> ballot.body().getEntry()).orElse(proposal.entry());
+    if (binding.isEmpty() || ownBallotNumbers.contains(binding.get().getNumber())) {
+      ownBallotNumbers.add(request.getNumber());
+    }
+    return service
+        .submitTask(() -> checkResidualBlocks(entry))
+        .thenCompose(
+            checked -> runPhase(request.toBuilder().setEntry(checked).build(), proposal.quorum()))
+        .thenCompose(votes -> commitIfAccepted(entry, votes, proposal));
   }
 
   private CompletableFuture<Boolean> commitIfAccepted(
       Signed entry, List<Vote> votes, Proposal proposal) {
-    return votes.isEmpty()
-        ? CompletableFuture.completedFuture(false)
-        : service.submitTask(() -> storeDecision(entry, proposal));
+    if (votes.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    ownBallotNumbers.clear(); // The decision can be stored even if the task fails.
+    return service.submitTask(() -> storeDecision(entry, proposal));
   }
 
   private boolean storeDecision(Signed entry, Proposal proposal) {
@@ -251,12 +289,11 @@ final class ChainPublisher {
     return promisedNumber == body.getNumber();
   }
 
-  private Optional<Signed> findAcceptedEntry(List<Vote> promises) {
+  private Optional<Ballot> findAcceptedBallot(List<Vote> promises) {
     return promises.stream()
         .filter(Vote::hasAccepted)
         .map(vote -> verifyBallot(vote.getAccepted()))
-        .max(Comparator.comparingLong(Ballot::getNumber))
-        .map(ballot -> ballot.body().getEntry());
+        .max(Comparator.comparingLong(Ballot::getNumber));
   }
 
   private Ballot verifyBallot(Signed signed) {
