@@ -127,6 +127,16 @@ public final class Differences {
     storeValues("other_row", other, (index, value) -> false);
   }
 
+  /** Keeps the values of an unresolved {@code row} that was listed before {@code beforeMillis}. */
+  public void markRepairedIfFoundBefore(RowReference row, long beforeMillis, long nowMillis) {
+    database.execute(
+        "UPDATE _syncline_difference SET repaired_millis = max(?, 1) WHERE repaired_millis = 0 AND table_id = ? AND row_key = ? AND found_millis < ?",
+        nowMillis,
+        row.tableId(),
+        row.key().getBytes(),
+        beforeMillis);
+  }
+
   public void removeUnresolved(RowReference row) {
     database.execute(
         "DELETE FROM _syncline_difference WHERE repaired_millis IN (-1, 0) AND table_id = ? AND row_key = ?",

@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -179,6 +180,9 @@ public final class RowRepairer {
         // A snapshot's replacement of a held value is not this site's version.
         if (!heldValues.isUnresolved(compared.getReference())
             || !replicateHeldValues(compared, result)) {
+          if (!isDeleteUnsent) {
+            listUncapturedWrite(compared, repair.other());
+          }
           recordEdit(compared, repair.other());
         }
         // A depot that has lost the row holds the edit until the row is compared again.
@@ -191,7 +195,11 @@ public final class RowRepairer {
         differences.addSuspect(repair, nowMillis);
       }
       case LIST -> differences.addDifference(repair, false, nowMillis);
-      case UNLIST -> differences.removeUnresolved(compared.getReference());
+      case UNLIST -> {
+        differences.markRepairedIfFoundBefore(
+            compared.getReference(), findResidualMillis(compared), nowMillis);
+        differences.removeUnresolved(compared.getReference());
+      }
     }
   }
 
@@ -221,22 +229,51 @@ public final class RowRepairer {
               false,
               stores.clock.getEpochMillis());
     } else {
+      if (row.values() != null) {
+        listUncapturedWrite(restored, row);
+      }
       recordEdit(restored, row);
     }
     return true;
   }
 
+  /** Lists the edit of {@link #recordEdit} if its write can precede a migration's statements. */
+  private void listUncapturedWrite(RowVersion row, @Nullable RowVersion other) {
+    RowState edit = createEdit(row, other);
+    RowState clock =
+        Objects.requireNonNullElse(row.clock(), RowState.ofUpdate(row.key(), List.of()));
+    // A write follows the values that it has replaced.
+    long minClock =
+        edit.insertTime() != null || edit.deleteTime() != null
+            ? clock.getMaxClock()
+            : edit.cells().stream()
+                .map(cell -> clock.findCell(cell.columnId()))
+                .mapToLong(cell -> cell == null ? 0 : cell.timestamp().clock())
+                .min()
+                .orElse(0);
+    stores.missed.checkRestoredRow(row.table(), edit, minClock, stores.schema);
+  }
+
+  /**
+   * Returns when the last migration was created whose statements can have written {@code row}, or
+   * 0.
+   */
+  private long findResidualMillis(RowVersion row) {
+    RowState clock = row.clock();
+    return clock == null || !clock.hasAuthor(Migration.RESIDUAL_SITE_ID)
+        ? 0
+        : stores.schema.getMigrations().stream()
+            .filter(
+                migration ->
+                    migration.getResidualEffects().findTableUse(row.table().getId()).isPresent())
+            .mapToLong(migration -> migration.getHeader().createdAtMillis())
+            .max()
+            .orElse(0);
+  }
+
   private void listMissedMigration(RowVersion restored, long insertClock) {
-    Timestamp time = new Timestamp(Timestamp.toClock(stores.clock.getEpochMillis()), stores.siteId);
-    List<Cell> cells =
-        listChangedCells(restored, null).stream()
-            .map(cell -> new Cell(cell.columnId(), time, cell.value()))
-            .toList();
     stores.missed.checkRestoredRow(
-        restored.table(),
-        RowState.ofInsert(restored.key(), time, cells),
-        insertClock,
-        stores.schema);
+        restored.table(), createEdit(restored, null), insertClock, stores.schema);
   }
 
   private void holdValues(RowVersion row, RowVersion replacement, String otherSiteName) {
@@ -291,18 +328,28 @@ public final class RowRepairer {
     result.addAppliedEdits(1);
   }
 
-  /** Writes only the columns that differ, so that concurrent edits of the others stay. */
   private void recordEdit(RowVersion row, @Nullable RowVersion other) {
-    List<Cell> changedCells = listChangedCells(row, other);
+    stores.outbox.recordEdit(row.table(), createEdit(row, other));
+  }
+
+  /** Writes only the columns that differ, so that concurrent edits of the others stay. */
+  private RowState createEdit(RowVersion row, @Nullable RowVersion other) {
+    Timestamp time = new Timestamp(Timestamp.toClock(stores.clock.getEpochMillis()), stores.siteId);
+    if (row.values() == null) {
+      return RowState.ofDelete(row.key(), time);
+    }
     boolean isUpdate =
-        row.isConsistent() && other != null && other.values() != null && !changedCells.isEmpty();
-    stores.outbox.recordEdit(
-        row.table(),
-        row.values() == null
-            ? RowState.ofDelete(row.key(), Timestamp.ZERO)
-            : isUpdate
-                ? RowState.ofUpdate(row.key(), changedCells)
-                : RowState.ofInsert(row.key(), Timestamp.ZERO, listChangedCells(row, null)));
+        row.isConsistent()
+            && other != null
+            && other.values() != null
+            && !listChangedCells(row, other).isEmpty();
+    List<Cell> cells =
+        listChangedCells(row, isUpdate ? other : null).stream()
+            .map(cell -> new Cell(cell.columnId(), time, cell.value()))
+            .toList();
+    return isUpdate
+        ? RowState.ofUpdate(row.key(), cells)
+        : RowState.ofInsert(row.key(), time, cells);
   }
 
   /** Returns the values of {@code row} that {@code base} does not have. */
