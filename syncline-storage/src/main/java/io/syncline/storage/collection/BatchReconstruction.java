@@ -23,8 +23,10 @@ import io.syncline.storage.batch.MissingWriteDetector;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.integrity.RowStateReader;
 import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.RowClocks;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,10 +118,47 @@ public final class BatchReconstruction {
             .filter(time -> time.siteId() != 0 && time.siteId() != Migration.RESIDUAL_SITE_ID)
             .filter(selector.apply(table, clock))
             .collect(Collectors.toSet());
-    if (selectedTimes.isEmpty()) {
-      return;
+    if (!selectedTimes.isEmpty()) {
+      encodeWrites(table, states.readState(table, clock.key()), selectedTimes);
     }
-    RowState row = states.readState(table, clock.key());
+  }
+
+  /**
+   * Encodes the writes that {@code target} lacks and whose clocks are collected, as those of {@code
+   * authorId} at the latest time that they can have had. Both files have the same schema version.
+   */
+  public void encodeCollectedWrites(Database target, Outbox targetOutbox, int authorId) {
+    SnapshotRecovery.forEachCollectedWrite(
+        database,
+        target,
+        targetOutbox,
+        catalog,
+        (table, row) -> {
+          Timestamp recoveryTime =
+              listWriteTimes(row).stream()
+                  .filter(Timestamp::isRecoveryTime)
+                  .max(Comparator.naturalOrder())
+                  .orElseThrow();
+          Timestamp time = new Timestamp(recoveryTime.clock(), authorId);
+          List<Cell> cells = new ArrayList<>(row.cells());
+          cells.replaceAll(
+              cell ->
+                  cell.timestamp().equals(recoveryTime)
+                      ? new Cell(cell.columnId(), time, cell.value())
+                      : cell);
+          encodeWrites(
+              table,
+              new RowState(
+                  row.key(),
+                  recoveryTime.equals(row.insertTime()) ? time : row.insertTime(),
+                  recoveryTime.equals(row.deleteTime()) ? time : row.deleteTime(),
+                  cells),
+              Set.of(time));
+        });
+    flushBatches();
+  }
+
+  private void encodeWrites(Table table, RowState row, Set<Timestamp> selectedTimes) {
     Map<BatchKey, RowState> edits = new LinkedHashMap<>();
     Timestamp insertTime = row.insertTime();
     int partitionId = Partitions.computeId(table, row.key());

@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,8 +77,7 @@ public final class SnapshotRecovery {
     try (Database snapshot = Database.createWithRollbackJournal(snapshotFile)) {
       database.callInSnapshot(
           () -> {
-            if (GarbageCollectionHorizon.readHorizon(snapshot).clock() > 0
-                && !HistorySource.readSource(database).coversCut(snapshot)) {
+            if (lacksCollectedEdits(database, snapshot)) {
               snapshot.runInTransaction(
                   new SnapshotRecovery(database, outbox, catalog, snapshot)::dateEdits);
             }
@@ -97,6 +98,45 @@ public final class SnapshotRecovery {
     }
   }
 
+  /**
+   * Passes the rows of {@code source} with writes that {@code target} lacks and whose clocks are
+   * collected. Those writes have a {@link Timestamp#isRecoveryTime recovery time}. Changes no file.
+   * Call it on a read snapshot of each, with the {@code catalog} that both have.
+   */
+  public static void forEachCollectedWrite(
+      Database source,
+      Database target,
+      Outbox targetOutbox,
+      Catalog catalog,
+      BiConsumer<Table, RowState> consumer) {
+    if (lacksCollectedEdits(target, source)) {
+      SnapshotRecovery recovery = new SnapshotRecovery(target, targetOutbox, catalog, source);
+      recovery.forEachDifferingPart(
+          rows ->
+              recovery.forEachDatedRow(
+                  rows,
+                  (table, row) -> {
+                    if (recovery.hasRecoveredWrite(row)) {
+                      consumer.accept(table, row);
+                    }
+                  }));
+    }
+  }
+
+  private static boolean lacksCollectedEdits(Database database, Database snapshot) {
+    return GarbageCollectionHorizon.readHorizon(snapshot).clock() > 0
+        && !HistorySource.readSource(database).coversCut(snapshot);
+  }
+
+  private boolean hasRecoveredWrite(RowState row) {
+    return BatchReconstruction.listWriteTimes(row).contains(recoveryTime);
+  }
+
+  private void forEachDifferingPart(Consumer<Set<RowReference>> consumer) {
+    ContentScanner.forEachDifferingPart(
+        snapshot, database, catalog, ScanPosition.START, Long.MAX_VALUE, consumer);
+  }
+
   private void dateEdits() {
     int version = HistorySource.readSource(snapshot).schemaVersion();
     if (version != catalog.getVersion()) {
@@ -105,8 +145,7 @@ public final class SnapshotRecovery {
               "the snapshot has schemaVersion=%d, and this site %d; sync the snapshot's site, and write the snapshot again",
               version, catalog.getVersion()));
     }
-    ContentScanner.forEachDifferingPart(
-        snapshot, database, catalog, ScanPosition.START, Long.MAX_VALUE, this::dateRows);
+    forEachDifferingPart(this::dateRows);
     new CollectionCuts(snapshot).clearCut();
     if (datedRowCount > 0) {
       LOGGER.warn(
@@ -118,20 +157,26 @@ public final class SnapshotRecovery {
 
   private void dateRows(Set<RowReference> rows) {
     ClockUpdates updates = new ClockUpdates(snapshot);
+    forEachDatedRow(
+        rows,
+        (table, dated) -> {
+          datedRowCount += hasRecoveredWrite(dated) ? 1 : 0;
+          updates.putClock(table, dated, !dated.isVisible());
+        });
+    updates.finishClocks().flushBlocks();
+  }
+
+  private void forEachDatedRow(Set<RowReference> rows, BiConsumer<Table, RowState> consumer) {
     try (RowStateReader siteStates = new RowStateReader(database, outbox, catalog, rows);
         RowStateReader states = new RowStateReader(snapshot)) {
       for (RowReference row : rows) {
         Table table = catalog.getTable(row.tableId());
-        RowState dated =
+        consumer.accept(
+            table,
             dateRow(
-                table, states.readState(table, row.key()), siteStates.readState(table, row.key()));
-        if (BatchReconstruction.listWriteTimes(dated).contains(recoveryTime)) {
-          datedRowCount++;
-        }
-        updates.putClock(table, dated, !dated.isVisible());
+                table, states.readState(table, row.key()), siteStates.readState(table, row.key())));
       }
     }
-    updates.finishClocks().flushBlocks();
   }
 
   private RowState dateRow(Table table, RowState row, RowState siteRow) {

@@ -21,6 +21,7 @@ import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.outbox.Outbox;
 import io.syncline.sync.control.FleetView;
 import java.util.List;
 import java.util.Map;
@@ -88,13 +89,22 @@ final class RemovedEditQueue {
       }
     }
     heldBatches.values().forEach(this::reportBatch);
-    if (!snapshotVector.listMissing(new VersionVector(replica.getAppliedVector())).stream()
-        .allMatch(log::containsInterval)) {
-      reportUnloggedWrites();
+    List<Integer> unloggedDepotIds =
+        snapshotVector.listMissing(new VersionVector(replica.getAppliedVector())).stream()
+            .filter(interval -> !log.containsInterval(interval))
+            .map(interval -> StreamIds.getDepotId(interval.streamId()))
+            .toList();
+    if (!unloggedDepotIds.isEmpty()) {
+      reportUnloggedWrites(
+          unloggedDepotIds.stream()
+              .filter(view::isDistrusted)
+              .findFirst()
+              .orElse(unloggedDepotIds.get(0)));
     }
   }
 
-  private void reportUnloggedWrites() {
+  /** A write whose clock is collected has no known author, and is listed under {@code depotId}. */
+  private void reportUnloggedWrites(int depotId) {
     replica.getSealedBatches().listBatches(0, Integer.MAX_VALUE).forEach(knownClocks::addBatch);
     new QuarantinedBatchStore(snapshot).forEachBatch(knownClocks::addBatch);
     // An interrupted rebuild has reported these, and then deleted them from the log.
@@ -121,6 +131,10 @@ final class RemovedEditQueue {
       previous.callInSnapshot(
           () -> {
             reconstruction.encodeBatches();
+            if (snapshotCatalog.getVersion() == replica.getSchema().getVersion()) {
+              reconstruction.encodeCollectedWrites(
+                  snapshot, new Outbox(snapshot, replica.getSiteId(), sender.clock()), depotId);
+            }
             return true;
           });
     }
