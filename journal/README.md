@@ -91,6 +91,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Snapshot transfer](snapshot-transfer.md) | How is a 2 GB file sent so that it can resume? |
 | [Snapshot catch-up](snapshot-catch-up.md) | When is a snapshot faster than the log? |
 | [Rebuilding a replica](rebuild-pipeline.md) | How does a site replace its contents without showing a part of them? |
+| [Recovery bugs that stay open](recovery-open-bugs.md) | Which faults of the recovery procedures have no fix, and why? |
 | [Recovery without evidence](recovery-without-evidence.md) | What does a site do when only another one has the timestamps, rows or edits that it needs? |
 | [Snapshot costs](snapshot-costs.md) | Where do catch-up, backup and join spend their time? |
 | [Missing rows](missing-rows.md) | When must an update wait for its row's INSERT? |

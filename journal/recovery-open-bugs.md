@@ -1,0 +1,41 @@
+# Recovery bugs that stay open
+
+The invariant: each procedure of the runbook keeps every confirmed edit and revocation, or names what it cannot keep. The arguments here were not checked by a second reader.
+
+## Two histories with the same evidence
+
+Each argument gives two histories that need different results, and in which the deciding site has the same files and gets the same answers.
+
+| Bug | First history | Second history | What the product does |
+|---|---|---|---|
+| drift13 | Two laptops rebuild a table and each inserts a row without a key; SQLite assigns 3 to both. They are two rows | Each inserts a row with the explicit key 3. By the merge rules they are one row | The rows merge, and the earlier author lists its values as `duplicate_key` |
+| drift15 | After a rebuild, one transaction sets a value to NULL and updates another row. Both or neither must replicate | The rebuild cleared the value, and the update was a transaction by itself. It alone must replicate | It replicates the update, keeps the doubtful row and exits with 1 |
+| open7 | A lost edit is from day 0, and must lose to an edit of day 1 | It is from day 2, and must win. Its only copy has no timestamp, and one batch can span both days | It wins. `recover` warns, and the other author lists its value |
+| sync18 | A laptop shows an edit that the restored only depot made and lost. The depot must regain it | The laptop's user wrote that row and its clock into the file. The depot must refuse it, since a device writes only as itself. Signatures cover ranges of the log, and none is left | `sync` exits with 1 and names `recover` |
+| open3 | Only a laptop that was enrolled after the backup has version 2. The restored headquarters must not publish | That laptop and that version never existed. It must publish | It publishes. The branches refuse each other, and the runbook merges their edits |
+| admin36 | A pinned laptop has a value of a column that a later version drops, and it is honest | The revoked depot forged it. Without a base, no trusted file has that column | It is rebuilt at the fleet's version and rejects writes until the user confirms |
+
+Three further attempts:
+
+- drift13: `repair` was changed to keep a copy and exit with 1 for each missed INSERT whose key follows another one. That only satisfies the script, which accepts the exit code: the rows
+  still merge, and each explicit next key was reported too, in three tests of `RepairInferenceTest`. It was undone. Withholding those rows would remove every single laptop's new rows. Giving them other keys breaks the second history and each reference without a foreign key.
+- drift15: withholding all missed writes whenever one row is in doubt avoids the partial transaction, and turns a week of writes into manual work. It was not built.
+- open7: holding the recovered edit until an operator decides moves the same choice to someone with the same evidence, and the values of both sides are already listed. It was not built.
+
+The admitted limit that a snapshot's damaged value can replace an intact one is of the same kind: without a timestamp, damage and an edit that only one side has leave the same row.
+
+## Not attempted
+
+| Bug | What a fix needs |
+|---|---|
+| rec8 | The laptop discards the value when it applies the drop, before the revocation, and only headquarters and the author keep late values then. Keeping other authors' values on every site costs a scan of the row clocks in each such migration. A site could do that only after it has lost `log.db` |
+| open14 | The key expression in the stored migration; see [the earlier attempt](bugs/repair52-key-change-blocks-held-row.md) |
+| sync71 | A reproduction. No call in the sync module that throws `NoSuchElementException` was found reachable by reading |
+
+## Admitted limits that name what they cannot keep
+
+| Limit | Why the invariant holds |
+|---|---|
+| `restore` over a file with a damaged outbox keeps only the whole earlier transactions | The only copy of the others is destroyed, as with a lost disk. The warning names the loss, and `replaced-N` has the tables |
+| A pinned device shows a revoked depot's rows while headquarters is unreachable | No other site has its version's rows. `sync` exits with 1 and says so |
+| Headquarters' unsent edits stay in `replaced-N` if their version is published again with other effects | Applying them would write to the wrong columns. `sync` and `status` warn until they are exported |
