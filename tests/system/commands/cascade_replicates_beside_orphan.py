@@ -23,7 +23,7 @@ def rebuild_parent_table(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_all()
     fleet.execute_sql("a", REBUILD_SQL)
     fleet.run_command("sync", "a", expected_code=None)
-    fleet.run_command("repair", "a")
+    fleet.run_command("repair", "a", expected_code=1)
     fleet.sync_all()
     fleet.check_all_devices("SELECT id FROM line", [(1,), (2,), (3,)])
 

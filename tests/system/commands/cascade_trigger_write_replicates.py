@@ -22,7 +22,7 @@ def rebuild_parent_table(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(JOB_SQL + LINE_SQL + trigger_sql)
     fleet.add_devices("a", "b")
     fleet.execute_sql("a", REBUILD_SQL)
-    fleet.run_command("repair", "a")
+    fleet.run_command("repair", "a", expected_code=1)
     fleet.sync_all()
     fleet.check_all_devices("SELECT quantity, (SELECT count(*) FROM line) FROM stock", [(100, 2)])
 

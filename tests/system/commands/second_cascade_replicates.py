@@ -16,7 +16,7 @@ def rebuild_parent_twice(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("a", "INSERT INTO line VALUES (3, 1)")
     if not is_control:
         fleet.execute_sql("a", REBUILD_SQL)  # The trigger.
-    fleet.run_command("repair", "a", expected_code=0 if is_control else 1)
+    fleet.run_command("repair", "a", expected_code=1)
     if not is_control:  # The outbox cannot distinguish the second cascade from a DELETE.
         check_equal(fleet.query_rows("a", "SELECT id FROM local_absent_line"), [(3,)], "local_absent_line")
     fleet.sync_all()

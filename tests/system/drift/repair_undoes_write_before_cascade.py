@@ -39,7 +39,7 @@ def insert_before_rebuild(fleet: Fleet, is_control: bool) -> None:
             connection.execute("DROP TABLE job")
             connection.execute("ALTER TABLE new_job RENAME TO job")
             connection.execute("COMMIT")
-        print(fleet.run_command("repair", "a").stdout)
+        print(fleet.run_command("repair", "a", expected_code=1).stdout)
         fleet.sync_all()
         fleet.check_all_devices("SELECT count(*) FROM stock WHERE id > 1", [((attempt + 1) * ROW_COUNT,)])
 

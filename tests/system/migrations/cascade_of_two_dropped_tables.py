@@ -15,7 +15,7 @@ def drop_parent_and_child(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("a", "PRAGMA foreign_keys = ON; DROP TABLE job")
     if not is_control:
         fleet.execute_sql("a", "DROP TABLE line")
-    fleet.run_command("repair", "a")
+    fleet.run_command("repair", "a", expected_code=1)
     fleet.sync_all()
     fleet.check_all_devices("SELECT id FROM line", [(1,), (2,)])
 

@@ -23,7 +23,7 @@ def rebuild_parent_table(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(JOB_SQL + LINE_SQL + STOCK_SQL.format(key_columns=key_columns))
     fleet.add_devices("a", "b")
     fleet.execute_sql("a", REBUILD_SQL)
-    fleet.run_command("repair", "a")
+    fleet.run_command("repair", "a", expected_code=1)
     fleet.sync_all()
     fleet.check_all_devices("SELECT id FROM line", [(1,), (2,)])
     fleet.check_all_devices("SELECT * FROM stock ORDER BY line_id", [(1, "van"), (2, "van")])

@@ -188,7 +188,8 @@ class RepairTest {
     fleet.syncDevices("ben");
     assertThat(fleet.queryValue("ben", children)).isEqualTo("1x,2x,3x,4x 1,3 'a'");
 
-    fleet.runCommand("repair", "ana");
+    assertThat(fleet.tryCommand("repair", "ana").checkExitCode(1).standardOutput())
+        .contains("local_absent_line lists 3 restored rows");
     assertConverged("a 01067 pump,b 10115 valve,c 04109 vent");
     assertThat(fleet.queryValue("ben", children)).isEqualTo("1z,3x,5y,6y 1,3 'a'");
   }

@@ -153,6 +153,29 @@ class RepairInferenceTest {
         .isEqualTo("'" + insertedId + "',1");
   }
 
+  /** Both histories leave the same outbox, so the repair must let the user choose. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsRowsOfOnlyPossibleCascade(boolean isDeleteIntended) {
+    executeStatements(
+        isDeleteIntended ? "DELETE FROM line WHERE job < 9; $REBUILD" : "$ENFORCE; $REBUILD");
+
+    List<String> problems = fleet.repairDevice(fleet.writeReference()).problems();
+
+    assertThat(problems).singleElement().asString().contains("local_absent_line");
+    if (isDeleteIntended) {
+      executeSuggestedDelete(problems.get(0));
+    }
+    assertThat(queryConverged("SELECT count(*) FROM line")).isEqualTo(isDeleteIntended ? "1" : "4");
+  }
+
+  /** Repairs the device, and returns the problems after the one that lists the restored lines. */
+  private List<String> repairCascade() {
+    List<String> problems = fleet.repairDevice(fleet.writeReference()).problems();
+    assertThat(problems).first().asString().startsWith("local_absent_line lists");
+    return problems.subList(1, problems.size());
+  }
+
   static Stream<Arguments> listTriggerTimesAndWrites() {
     return Stream.of(
             "UPDATE stock SET id = id + 10 WHERE id = OLD.job",
@@ -183,7 +206,7 @@ class RepairInferenceTest {
     String expectedRows = queryConverged(querySql);
     executeStatements("$ENFORCE; $REBUILD");
 
-    assertThat(fleet.repairDevice(fleet.writeReference()).problems()).isEmpty();
+    assertThat(repairCascade()).isEmpty();
 
     assertThat(queryConverged(querySql)).isEqualTo(expectedRows);
   }
@@ -211,7 +234,7 @@ class RepairInferenceTest {
     queryConverged(JOBS);
     executeStatements("$ENFORCE; " + sql);
 
-    assertThat(fleet.repairDevice(fleet.writeReference()).problems())
+    assertThat(repairCascade())
         .hasSize(problemCount)
         .allMatch(problem -> problem.contains("local_unverified_stock"));
   }
@@ -240,7 +263,7 @@ class RepairInferenceTest {
     executeStatements(
         "UPDATE _syncline_outbox SET v0 = julianday() WHERE " + OutboxRecordKind.IS_START_SQL);
 
-    assertThat(fleet.repairDevice(fleet.writeReference()).problems()).hasSize(problemCount);
+    assertThat(repairCascade()).hasSize(problemCount);
 
     assertThat(queryConverged("SELECT quantity FROM stock ORDER BY id"))
         .isEqualTo(expectedQuantities);
@@ -304,6 +327,9 @@ class RepairInferenceTest {
     List<String> problems = fleet.repairDevice(fleet.writeReference()).problems();
     if (drift.startsWith("$REBUILD")) {
       executeSuggestedDelete(problems.remove(0));
+    }
+    if (drift.contains("$ENFORCE")) {
+      problems.removeIf(problem -> problem.startsWith("local_absent_line lists 2 restored rows"));
     }
     assertThat(problems).allMatch(problem -> problem.contains("local_unverified_line"));
 

@@ -263,7 +263,7 @@ final class DropCascades {
   }
 
   /** Returns whether {@code write} can be the ON DELETE action of {@code foreignKey}. */
-  private static boolean isAction(ForeignKey foreignKey, Write write) {
+  static boolean isAction(ForeignKey foreignKey, Write write) {
     if (write.table().getId() != foreignKey.child.getId() || write.parentTableId() != 0) {
       return false;
     } else if (foreignKey.deletesRows) {

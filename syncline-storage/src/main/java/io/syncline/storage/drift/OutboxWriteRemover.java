@@ -62,7 +62,6 @@ final class OutboxWriteRemover {
         .sorted(Comparator.comparingLong(DropCascades.Cascade::lastSequence))
         .forEachOrdered(this::removeCascade);
     cascades.stream()
-        .filter(DropCascades.Cascade::isAmbiguous)
         .map(DropCascades.Cascade::lastSequence)
         .sorted(Comparator.reverseOrder())
         .forEachOrdered(
@@ -145,6 +144,15 @@ final class OutboxWriteRemover {
                 cascade.isAmbiguous() || cascade.prefix().isAmbiguous()
                     ? AMBIGUOUS_MARKER
                     : INFERRED_MARKER));
+    // The application's own statement can have made the same writes of the child table.
+    editor.forEachWrite(
+        cascade.prefix().lastSequence(),
+        cascade.lastSequence(),
+        write -> {
+          if (DropCascades.isAction(cascade.foreignKey(), write)) {
+            addColumnId(write, AMBIGUOUS_MARKER);
+          }
+        });
     removeWrites(cascade.afterSequence(), cascade.lastSequence());
   }
 
