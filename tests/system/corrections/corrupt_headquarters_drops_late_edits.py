@@ -47,7 +47,7 @@ def push_during_corruption(fleet: Fleet, is_control: bool) -> None:
         corrupt_table(fleet, "hq", "job")
         fleet.run_command("digest", "hq", expected_code=1)  # It reports the corruption.
     fleet.run_command("sync", "laptop", "--depot", fleet.addresses["north"], expected_code=ISOLATED_EXIT_CODE)
-    wait_until(lambda: count_rows(fleet, "north", "job") == 2, "north merges")
+    wait_until(lambda: count_rows(fleet, "north", "syncline_quarantine") == 1, "north holds the late edits")
     fleet.start_server("hq")
     fleet.sync_when_connected("laptop")
     poll_until(lambda: fleet.query_rows("hq", STATE_QUERY) == EXPECTED_ROWS, 20)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario, wait_until
+from support.migrations import wait_for_corrections
 from support.sync_processes import format_series
 
 ROW_COUNT = 120_000
@@ -41,6 +42,7 @@ def correct_two_versions(fleet: Fleet, is_control: bool) -> None:
         fleet.sync_device(site)
         count_sql = f"SELECT count(*) > {ROW_COUNT // 2} FROM event WHERE note GLOB '{site}*'"
         wait_until(lambda: fleet.query_rows("hq", count_sql) == [(1,)], f"headquarters corrects {site=}", 600)
+        wait_for_corrections(fleet, site)
     fleet.sync_all()
 
     lost_notes = fleet.query_rows("hq", "SELECT lost_value FROM syncline_conflicts WHERE column_name = 'note'")

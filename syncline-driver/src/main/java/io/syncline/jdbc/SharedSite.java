@@ -6,6 +6,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.storage.ChangeReporter;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.merge.MergeResult;
@@ -15,6 +16,7 @@ import io.syncline.sync.site.PinFile;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * sampler and the background sync. Reference-counted and thread-safe.
  */
 final class SharedSite {
+  private static final Duration CORRECTION_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration CORRECTION_POLL_INTERVAL = Duration.ofSeconds(1);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedSite.class);
   private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
@@ -189,7 +195,7 @@ final class SharedSite {
         "that version has not arrived; add sync=true to the URL or call startSync(), or run `syncline sync`";
     if (canSync || (openSync != null && openSync.isWatching())) {
       try {
-        getSync().syncOnce().join();
+        syncUntilCorrected(version);
         cause = "its depot does not have that version; publish it with `syncline migrate`";
       } catch (CompletionException e) {
         cause = "its sync failed: " + Objects.requireNonNullElse(e.getCause(), e).getMessage();
@@ -203,8 +209,23 @@ final class SharedSite {
               version,
               siteVersion,
               getDatabase()
-                  .queryReplica(replica -> replica.getSchema().getMigrationFailure())
+                  .queryReplica(
+                      replica ->
+                          replica
+                              .findCorrectionWait()
+                              .map(CorrectionWaitStore.Wait::describeWait)
+                              .or(replica.getSchema()::getMigrationFailure))
                   .orElse(cause)));
+    }
+  }
+
+  /** Syncs once, and again while a migration up to {@code version} awaits corrections. */
+  private void syncUntilCorrected(int version) {
+    long startNanos = key.clock.getMonotonicNanos();
+    while (getSync().syncOnce().join().schemaVersion() < version
+        && getDatabase().queryReplica(Replica::findCorrectionWait).isPresent()
+        && key.clock.getMonotonicNanos() - startNanos < CORRECTION_TIMEOUT.toNanos()) {
+      LockSupport.parkNanos(CORRECTION_POLL_INTERVAL.toNanos());
     }
   }
 

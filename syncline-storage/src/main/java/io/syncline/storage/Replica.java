@@ -19,6 +19,8 @@ import io.syncline.pages.wal.WalBound;
 import io.syncline.pages.wal.WalManager;
 import io.syncline.pages.wal.WriteScheduler;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.CorrectionConfirmations;
+import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.MaskedWrites;
@@ -27,6 +29,7 @@ import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.capture.KeyCounters;
+import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.conflict.ConcurrentDeletes;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.UnexaminedPeriod;
@@ -157,6 +160,7 @@ public final class Replica implements AutoCloseable {
     Differences.createTables(database);
     LateEditQueue.createTables(database);
     MaskedWrites.createTable(database);
+    CorrectionConfirmations.createTables(database);
     StateViews.createViews(database);
   }
 
@@ -352,17 +356,28 @@ public final class Replica implements AutoCloseable {
   }
 
   /**
-   * Runs {@link ReplicaSchema#applyPendingMigrations(boolean)}. Headquarters never awaits row
-   * clocks, since no other site may have them.
+   * Runs {@link ReplicaSchema#applyPendingMigrations(boolean)}, but stops before a migration that
+   * would hide a late edit. Headquarters never awaits row clocks, since no other site may have
+   * them.
    */
   public void applyPendingMigrations() {
     changeReporter.runAndReportMigrations(
-        () -> schema.applyPendingMigrations(siteId != Migration.AUTHOR_SITE_ID));
+        () -> {
+          if (siteId == Migration.AUTHOR_SITE_ID) {
+            schema.applyPendingMigrations();
+          } else {
+            schema
+                .getPendingMigrations()
+                .runAwaitingCorrections(
+                    () -> schema.applyPendingMigrations(/* awaitsClocks= */ true));
+          }
+        });
   }
 
   /**
    * Returns the newest schema version whose snapshot this replica can load. It exceeds the present
-   * one if the next migration awaits row clocks, because a snapshot supplies that migration's rows.
+   * one if the next migration awaits row clocks or corrections, because a snapshot supplies that
+   * migration's rows.
    */
   public int getMaxSnapshotVersion() {
     // No depot sends the blocks of a partition that the site is leaving.
@@ -373,9 +388,34 @@ public final class Replica implements AutoCloseable {
                 .filter(next -> !new ResidualBlocks(database).hasAllBlocks(next))
                 .isPresent();
     return !awaitsBlocks
+            && findCorrectionWait().isEmpty()
             && heldBatches.listResidualBatchesAwaitingHistory(schema.getVersion() + 1).isEmpty()
         ? schema.getVersion()
         : Math.min(schema.getLatestVersion(), schema.getPin().orElse(Integer.MAX_VALUE));
+  }
+
+  /** Returns why the site postpones its next migration, if it awaits corrections. */
+  public Optional<CorrectionWaitStore.Wait> findCorrectionWait() {
+    return new CorrectionWaitStore(database).findWait();
+  }
+
+  /**
+   * Returns whether loading {@code snapshotFile} would apply a migration that awaits corrections.
+   *
+   * @throws StaleSnapshotException if it would, and the snapshot lacks those corrections
+   */
+  public boolean checkSnapshotEndsWait(Path snapshotFile) {
+    Optional<CorrectionWaitStore.Wait> wait =
+        findCorrectionWait()
+            .filter(found -> found.version() <= ReplicaSchema.readVersion(snapshotFile));
+    if (wait.isPresent()) {
+      try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+        if (!schema.getPendingMigrations().getCorrectionWait().isSatisfiedBy(snapshot)) {
+          throw new StaleSnapshotException(wait.get());
+        }
+      }
+    }
+    return wait.isPresent();
   }
 
   /** Runs {@link ResidualMerger#mergeBatches} in the open transaction of {@link #getDatabase}. */

@@ -5,6 +5,7 @@ import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.ConvertedKeyRepair;
+import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.batch.DependencyUpgrade;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.FoldedClockStore;
@@ -54,6 +55,7 @@ final class ReplicaUpgrade {
       List.of(
           MaskedWrites::createTable,
           DroppedValues::createNoticeTable,
+          CorrectionConfirmations::createTables,
           new SynchronizationUpgrade());
 
   private ReplicaUpgrade() {}

@@ -52,6 +52,7 @@ public final class SubscriptionCopier {
           "_syncline_schema_object",
           "_syncline_schema_state",
           "_syncline_chain",
+          "_syncline_confirmation",
           "_syncline_skipped",
           "_syncline_commit_point",
           "_syncline_outbox",
@@ -287,6 +288,7 @@ public final class SubscriptionCopier {
         "_syncline_body",
         "body_id IN (SELECT body_id FROM main._syncline_held UNION SELECT body_id FROM main._syncline_unverified)");
     copyRows("_syncline_carrier", "hash IN (SELECT hash FROM main._syncline_held)");
+    copyRows("_syncline_correction", "hash IN (SELECT hash FROM main._syncline_held)");
     // The source can await a batch of another partition, so the next replay decides again.
     target.execute("UPDATE main._syncline_held SET is_blocked = 0");
   }

@@ -8,6 +8,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.Acknowledgements;
+import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.inspect.ReplicaStatus;
@@ -95,7 +96,8 @@ final class QuarantineCommand extends ReplicaCommand {
     Optional<String> problem =
         replica.getStatus().drift().stream()
             .findFirst()
-            .or(replica.getSchema()::getMigrationFailure);
+            .or(replica.getSchema()::getMigrationFailure)
+            .or(() -> replica.findCorrectionWait().map(CorrectionWaitStore.Wait::describeWait));
     if (problem.isPresent()) {
       throw new SynclineException("the replay is incomplete: " + problem.get());
     }

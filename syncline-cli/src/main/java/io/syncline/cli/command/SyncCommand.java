@@ -122,6 +122,11 @@ final class SyncCommand extends SiteCommand {
       if (!isResultPrinted) {
         printResult(result);
       }
+      if (result.schemaVersion() < site.getControlStore().getView().getSchemaVersion()) {
+        try (Replica replica = site.openReplica()) {
+          replica.findCorrectionWait().ifPresent(wait -> printWarning(wait.describeWait()));
+        }
+      }
       if (!reportComparison(site, device, result, this::printWarning)) {
         return ExitCode.FAILED;
       }

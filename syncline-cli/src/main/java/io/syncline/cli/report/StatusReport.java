@@ -10,6 +10,7 @@ import io.syncline.core.util.Release;
 import io.syncline.pages.wal.WriteLockPoller;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
+import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.capture.KeyGaps;
 import io.syncline.storage.collection.Collector;
@@ -82,6 +83,12 @@ public final class StatusReport {
             .addField("last_sync_depot", lastSync.map(LastSync::depotName).orElse(null))
             .addField("sync_problem", problem.isEmpty() ? null : problem)
             .addField("migration_failure", replica.getSchema().getMigrationFailure().orElse(null))
+            .addField(
+                "migration_wait",
+                replica
+                    .findCorrectionWait()
+                    .map(CorrectionWaitStore.Wait::describeWait)
+                    .orElse(null))
             .addField(
                 "clock_refusal",
                 outbox.findClockRefusal().map(StatusReport::describeRefusal).orElse(null))

@@ -25,7 +25,7 @@ public final class Migration {
   public static final int MIN_RESERVED_SITE_ID = RESIDUAL_SITE_ID - 255;
 
   /** The latest version of the encoding. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   /** The limit on {@link #encode}. */
   public static final int MAX_ENCODED_BYTES = 1 << 20;
@@ -110,6 +110,11 @@ public final class Migration {
   public boolean isCorrectedAt(long epochMillis) {
     return residualEffects.isCorrectable()
         && epochMillis - header.createdAtMillis() < CORRECTION_PERIOD.toMillis();
+  }
+
+  /** Returns whether sites await the confirmation of its late edits at {@code epochMillis}. */
+  public boolean isConfirmedAt(long epochMillis) {
+    return residualEffects.isConfirmed() && isCorrectedAt(epochMillis);
   }
 
   /**

@@ -33,11 +33,12 @@ import java.util.TreeSet;
  * version 1 has statement texts for steps, and ends after the catalog. Version 2 has no batches and
  * no isTrailing. Version 3 has no recipe blocks and omits an empty list of key states; it is still
  * written for a migration that needs nothing of version 4, so that release 0.3.0 can read it.
+ * Version 4 has no isConfirmed, and is written unless that is true.
  *
  * <pre>
  * migration  formatVersion, name, createdAtMillis, isAdopted, sourceHash[16], previousHash[16],
  *            list of step, catalog, list of table use, clock, list of (siteId, appliedClock),
- *            list of batch, list of key state, list of recipe block hash[16],
+ *            list of batch, list of key state, list of recipe block hash[16], isConfirmed,
  *            if partitioned a list of (partitionId, list of (siteId, appliedClock)),
  *            compatibleVersion unless it is 0
  * step       id of the redefined table or 0, sql, isTrailing
@@ -62,7 +63,7 @@ final class MigrationCodec {
             || header.compatibleVersion() > 0
             || catalog.getTables().stream()
                 .anyMatch(table -> !table.getConsumedColumnIds().isEmpty());
-    int formatVersion = needsVersion4 ? 4 : 3;
+    int formatVersion = effects.isConfirmed() ? 5 : needsVersion4 ? 4 : 3;
     writer.writeVarint(formatVersion);
     writeText(writer, header.name());
     writer.writeVarint(header.createdAtMillis());
@@ -154,6 +155,9 @@ final class MigrationCodec {
       writeList(
           writer, effects.recipeBlockHashes(), (output, hash) -> output.writeBytes(hash.toBytes()));
     }
+    if (formatVersion >= 5) {
+      writeFlag(writer, effects.isConfirmed());
+    }
   }
 
   private static ResidualEffects readResidualEffects(
@@ -174,6 +178,7 @@ final class MigrationCodec {
         throw new MalformedDataException("an empty list of key states follows the migration");
       }
     }
+    boolean isConfirmed = formatVersion >= 5 && readFlag(reader, "isConfirmed");
     Map<Integer, Map<Integer, Long>> partitionClocks = new TreeMap<>();
     if (isPartitioned) {
       readList(reader, input -> Map.entry(input.readInt("partitionId"), readClocks(input)))
@@ -186,7 +191,8 @@ final class MigrationCodec {
         batches,
         keyStates,
         recipeBlockHashes,
-        Map.copyOf(partitionClocks));
+        Map.copyOf(partitionClocks),
+        isConfirmed);
   }
 
   private static void writeClocks(ByteWriter writer, Map<Integer, Long> clocksBySiteId) {

@@ -1,5 +1,6 @@
 package io.syncline.core.migration;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowKey;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
  * @param recipeBlockHashes the blocks of the {@link CorrectionRecipe}; empty if there is none
  * @param partitionClocks by partition id, the {@code appliedClocks} within it; empty unless the
  *     migration drops or replaces a table of a partitioned fleet
+ * @param isConfirmed whether headquarters confirms the late edits that it has processed; needs
+ *     feature level 5
  */
 public record ResidualEffects(
     List<TableUse> tables,
@@ -31,7 +34,8 @@ public record ResidualEffects(
     List<ResidualBatch> batches,
     List<KeyState> keyStates,
     List<Hash> recipeBlockHashes,
-    Map<Integer, Map<Integer, Long>> partitionClocks) {
+    Map<Integer, Map<Integer, Long>> partitionClocks,
+    boolean isConfirmed) {
   /** The number of clocks up to {@link #clock} that are reserved, one for each correction. */
   public static final long CORRECTION_CLOCK_COUNT = 1 << 22;
 
@@ -43,7 +47,7 @@ public record ResidualEffects(
       long clock,
       Map<Integer, Long> appliedClocks,
       List<ResidualBatch> batches) {
-    this(tables, clock, appliedClocks, batches, List.of(), List.of(), Map.of());
+    this(tables, clock, appliedClocks, batches, List.of(), List.of(), Map.of(), false);
   }
 
   /** Returns the hashes of the blocks of all {@link #batches} and of the recipe. */
@@ -93,6 +97,12 @@ public record ResidualEffects(
 
   public Optional<TableUse> findTableUse(int tableId) {
     return tables.stream().filter(use -> use.tableId() == tableId).findFirst();
+  }
+
+  /** Returns whether {@code batch} edits one of the {@link #tables}. */
+  public boolean usesTableOf(Batch batch) {
+    return batch.readSectionSizes().stream()
+        .anyMatch(section -> findTableUse(section.tableId()).isPresent());
   }
 
   /** Returns whether the statements ran without the edit at {@code editClock} of {@code siteId}. */

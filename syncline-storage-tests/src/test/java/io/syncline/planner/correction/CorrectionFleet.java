@@ -49,6 +49,8 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   private final WriterMode writerMode;
   private long epochMillis = Clock.SYSTEM.getEpochMillis();
   private int directoryCount;
+  private boolean awaitsCorrections;
+  private Consumer<Replica> stateListener = site -> {};
   private BatchLog.Coverage logCoverage = BatchLog.Coverage.COMPLETE;
 
   CorrectionFleet(Path directory, int siteCount, WriterMode writerMode, String schemaSql) {
@@ -74,6 +76,11 @@ final class CorrectionFleet implements Clock, AutoCloseable {
 
   void advanceTime(Duration duration) {
     epochMillis += duration.toMillis();
+  }
+
+  /** {@code listener} receives a site after each of its migrations, merges and replay steps. */
+  void setStateListener(Consumer<Replica> listener) {
+    stateListener = listener;
   }
 
   List<Replica> getReplicas() {
@@ -118,14 +125,30 @@ final class CorrectionFleet implements Clock, AutoCloseable {
     }
   }
 
+  /**
+   * Makes {@link #migrateSite} await corrections. Otherwise it does not, as below feature level 5.
+   */
+  void enableCorrectionWaits() {
+    awaitsCorrections = true;
+  }
+
   void migrateSite(Replica site) {
     for (Migration migration : migrations) {
       site.getSchema().addMigration(migration);
       new ResidualBlocks(site.getDatabase())
           .copyMissingBlocks(migration, hash -> Optional.ofNullable(blocks.get(hash)));
     }
-    site.applyPendingMigrations();
+    applyMigrations(site);
+  }
+
+  private void applyMigrations(Replica site) {
+    if (awaitsCorrections || site.getSiteId() == Migration.AUTHOR_SITE_ID) {
+      site.applyPendingMigrations();
+    } else {
+      site.getSchema().applyPendingMigrations(/* awaitsClocks= */ true);
+    }
     assertThat(site.getSchema().getMigrationFailure()).isEmpty();
+    stateListener.accept(site);
   }
 
   void pushBatches(Replica site) {
@@ -147,9 +170,12 @@ final class CorrectionFleet implements Clock, AutoCloseable {
             MissedWriteNotice.isNotice(batch)
                 && ShadowInputs.hasInputClocks(MissedWriteNotice.decode(batch));
     site.mergeBatches(log.values().stream().filter(hasInputClocks.or(filter)).toList(), Map.of());
-    while (site.replayBatches().hasProgress()) {
-      // Each call replays a bounded part.
-    }
+    do {
+      stateListener.accept(site);
+      if (site.findCorrectionWait().isPresent()) {
+        applyMigrations(site);
+      }
+    } while (site.replayBatches().hasProgress());
   }
 
   void correctLateEdits(Runnable stopCheck) {

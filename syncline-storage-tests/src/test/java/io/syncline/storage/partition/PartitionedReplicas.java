@@ -189,6 +189,12 @@ final class PartitionedReplicas implements Clock, AutoCloseable {
     replicas.forEach(this::migrateSite);
     replicas.forEach(this::pushBatches);
     replicas.forEach(site -> mergeAndReplay(site, listBatches(site)));
+    for (Replica site : replicas) {
+      if (site.findCorrectionWait().isPresent()) {
+        migrateSite(site);
+        mergeAndReplay(site, List.of());
+      }
+    }
   }
 
   /** Returns the first column of {@code sql} as sorted texts. */

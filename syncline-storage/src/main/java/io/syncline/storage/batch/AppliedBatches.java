@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -543,5 +544,32 @@ public final class AppliedBatches {
         "INSERT INTO _syncline_chain VALUES (?1, ?2) ON CONFLICT DO UPDATE SET record = ?2",
         siteId,
         chain.encode());
+  }
+
+  /**
+   * Returns the greatest clock of each unreserved site id that can have a batch which follows
+   * {@code knownClocks} and precedes {@code schemaVersion}.
+   */
+  public Map<Integer, Long> findOlderAuthors(Map<Integer, Long> knownClocks, int schemaVersion) {
+    Map<Integer, Long> clocks = new HashMap<>();
+    forEachChain(
+        (siteId, chain) -> {
+          if (!Migration.isReservedSiteId(siteId)
+              && chain.mayHaveOlderBatch(knownClocks.getOrDefault(siteId, 0L), schemaVersion)) {
+            clocks.put(siteId, chain.getMaxClock());
+          }
+        });
+    return clocks;
+  }
+
+  /** Returns a test of whether an applied write is known to precede {@code schemaVersion}. */
+  public Predicate<Timestamp> createOlderWriteTest(int schemaVersion) {
+    Map<Integer, AppliedChain> chains = new HashMap<>();
+    return time ->
+        chains
+                .computeIfAbsent(time.siteId(), this::readChain)
+                .findVersion(time.clock())
+                .orElse(schemaVersion)
+            < schemaVersion;
   }
 }

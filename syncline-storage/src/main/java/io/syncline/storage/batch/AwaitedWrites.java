@@ -31,6 +31,9 @@ public final class AwaitedWrites {
   /** A further value, for {@link Dependency.Kind#SIBLING}. */
   static final int AWAITS_SIBLING = 4;
 
+  /** A further value, for {@link Dependency.Kind#CONFIRMATION}. */
+  static final int AWAITS_CONFIRMATION = 5;
+
   /** Takes the result of {@link #listParameters}. */
   private static final String WAIT_SQL =
       Text.format(
@@ -66,6 +69,7 @@ public final class AwaitedWrites {
     if (dependency.kind() == Dependency.Kind.HIDING_WRITE) {
       held.clearRestoration(batch.hash()); // The next restoration awaits that write.
     } else if (dependency.row() != null
+        || dependency.kind() == Dependency.Kind.CONFIRMATION
         || isWriteTime(awaitedHash)
         || (awaitedHash.equals(batch.header().predecessor())
             ? !new AppliedBatches(database).isPredecessorApplied(batch.header())
@@ -90,6 +94,8 @@ public final class AwaitedWrites {
     int state = AWAITS_BATCH;
     if (wait.dependency().kind() == Dependency.Kind.SIBLING) {
       state = AWAITS_SIBLING;
+    } else if (wait.dependency().kind() == Dependency.Kind.CONFIRMATION) {
+      state = AWAITS_CONFIRMATION;
     } else if (row != null && wait.lacksOnlyHistory()) {
       state = AWAITS_HISTORY_OF_UNIT;
     } else if (row != null

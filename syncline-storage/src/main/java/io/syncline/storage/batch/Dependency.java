@@ -23,7 +23,9 @@ public record Dependency(
     /** The INSERT of a row that the batch updates. */
     ROW,
     /** A write that hides a collected timestamp to which the batch may lose. */
-    HIDING_WRITE
+    HIDING_WRITE,
+    /** The confirmation of a late batch, which has not arrived. */
+    CONFIRMATION
   }
 
   public static Dependency ofBatch(Kind kind, Hash hash) {

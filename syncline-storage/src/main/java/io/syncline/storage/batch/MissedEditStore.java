@@ -52,7 +52,7 @@ public final class MissedEditStore {
     int oldestVersion = Integer.MAX_VALUE;
     for (Batch batch : batches) {
       if (MissedWriteNotice.isNotice(batch)) {
-        storeNotice(MissedWriteNotice.decode(batch));
+        storeNotice(batch);
       } else if (isListedAuthor(batch.header().siteId())) {
         oldestVersion = Math.min(oldestVersion, batch.header().schemaVersion());
       }
@@ -66,8 +66,11 @@ public final class MissedEditStore {
     }
   }
 
-  private void storeNotice(MissedWriteNotice notice) {
-    if (!ShadowInputs.hasInputClocks(notice)) {
+  private void storeNotice(Batch batch) {
+    MissedWriteNotice notice = MissedWriteNotice.decode(batch);
+    if (CorrectionConfirmations.isConfirmation(batch)) {
+      new CorrectionConfirmations(database).storeNotice(batch);
+    } else if (!ShadowInputs.hasInputClocks(notice)) {
       store.storeNotice(notice, this::isListedAuthor);
     } else if (siteId == Migration.AUTHOR_SITE_ID) {
       new ShadowInputs(database).storeInputClocks(notice);
@@ -78,7 +81,7 @@ public final class MissedEditStore {
   public void queueAppliedBatch(Batch batch, Migration migration) {
     new ShadowInputs(database).recordBatch(batch);
     if (MissedWriteNotice.isNotice(batch)) {
-      storeNotice(MissedWriteNotice.decode(batch));
+      storeNotice(batch);
     } else if (!batch.isEnvelope()) {
       new LateEditQueue(database).addBatch(batch, migration);
     }

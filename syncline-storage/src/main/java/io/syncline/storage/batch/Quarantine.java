@@ -25,9 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's view of held batches and dropped values. The reasons are {@code schema_version},
- * {@code predecessor}, {@code missing_sibling}, {@code history} (awaiting collected row clocks),
- * {@code apply_error}, {@code revoked_depot}, {@code ready} (awaiting replay), {@code missing_row},
- * {@code lost_row}, {@code dropped}, {@code missed_migration} and {@code possibly_missed}.
+ * {@code predecessor}, {@code missing_sibling}, {@code correction}, {@code history} (awaiting
+ * collected row clocks), {@code apply_error}, {@code revoked_depot}, {@code ready} (awaiting
+ * replay), {@code missing_row}, {@code lost_row}, {@code dropped}, {@code missed_migration} and
+ * {@code possibly_missed}.
  */
 public final class Quarantine {
 

@@ -59,6 +59,7 @@ public final class QuarantinedBatchStore {
         WHEN required_version > ?1 THEN 'schema_version'
         WHEN is_blocked AND awaited_row NOT NULL THEN 'missing_row'
         WHEN is_blocked = 4 THEN 'missing_sibling'
+        WHEN is_blocked = 5 THEN 'correction'
         WHEN is_blocked THEN 'predecessor' WHEN"""
           + NEEDS_HISTORY_SQL
           + " THEN 'history' ELSE 'ready' END";
@@ -83,6 +84,8 @@ public final class QuarantinedBatchStore {
   /** Selects the batches that await a batch which is neither applied nor held. */
   static final String MISSING_PREDECESSORS_SQL =
       " FROM _syncline_held WHERE is_blocked AND predecessor NOT IN (SELECT hash FROM _syncline_held)"
+          + " AND is_blocked != "
+          + AwaitedWrites.AWAITS_CONFIRMATION
           + " AND (awaited_row IS NULL OR "
           + AwaitedWrites.IS_WRITE_TIME_SQL
           + ")";
@@ -206,6 +209,9 @@ public final class QuarantinedBatchStore {
         && FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_4)) {
       holdReleasedBatch(batch);
     }
+    if (CorrectionConfirmations.isConfirmation(batch)) {
+      new CorrectionConfirmations(database).storeNotice(batch);
+    }
     return true;
   }
 
@@ -237,7 +243,8 @@ public final class QuarantinedBatchStore {
   /** A batch before {@code carrier} can need the released one, which must then join its unit. */
   private void holdReleasedBatch(Batch carrier) {
     Batch released = Envelope.unwrapRelease(carrier);
-    if (holdBatch(released, true)) {
+    if (!isAppliedCorrection(released) && holdBatch(released, true)) {
+      new CorrectionConfirmations(database).recordRelease(released, carrier);
       database.execute(
           "INSERT OR REPLACE INTO _syncline_carrier VALUES (?, ?)",
           released.hash(),
@@ -247,6 +254,45 @@ public final class QuarantinedBatchStore {
           carrier.hash(),
           released.hash());
     }
+  }
+
+  /** A correction that commits with its migration precedes its envelope. */
+  boolean isAppliedCorrection(Batch released) {
+    return CorrectionConfirmations.isCorrection(released.header().siteId())
+        && new AppliedBatches(database).isApplied(released);
+  }
+
+  /** Lets the held {@code released} apply before the envelope that releases it. */
+  public void detachFromCarrier(Batch released) {
+    database.execute("DELETE FROM _syncline_carrier WHERE hash = ?", released.hash());
+    database.execute(
+        "UPDATE _syncline_held SET is_blocked = 0, predecessor = ? WHERE hash = ?",
+        released.header().predecessor(),
+        released.hash());
+  }
+
+  /**
+   * Returns whether a held batch of {@code siteId} up to {@code maxClock} follows one that has not
+   * arrived.
+   */
+  public boolean hasChainGap(int siteId, long maxClock) {
+    AppliedBatches applied = new AppliedBatches(database);
+    AppliedLinks links = new AppliedLinks(database);
+    return database
+        .queryList(
+            SELECT + "WHERE site_id = ? AND max_clock <= ?", bodies::mapBatch, siteId, maxClock)
+        .stream()
+        .anyMatch(
+            batch ->
+                (!contains(batch.header().predecessor())
+                        && !applied.isPredecessorApplied(batch.header()))
+                    || links
+                        .streamUnappliedHeads(batch)
+                        .anyMatch(
+                            link ->
+                                !links.isSkipped(siteId, link)
+                                    && listBatchesEndingAt(new Timestamp(link.maxClock(), siteId))
+                                        .isEmpty()));
   }
 
   /** Returns the hash of the held envelope that releases the batch. */
@@ -282,6 +328,7 @@ public final class QuarantinedBatchStore {
         row -> {
           bodies.deleteBody(row.getLong(0));
           database.execute("DELETE FROM _syncline_carrier WHERE hash = ?", hash);
+          new CorrectionConfirmations(database).removeBatch(siteId, hash);
           new Metadata(database).addToCounter("held_edit_count", -row.getLong(1));
         },
         hash);

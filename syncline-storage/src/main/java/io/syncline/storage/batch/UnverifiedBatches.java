@@ -97,8 +97,8 @@ public final class UnverifiedBatches {
   public void recordApplied(List<Batch> batches, Catalog catalog) {
     batches.stream()
         .filter(batch -> batch.isEnvelope() && !MissedWriteNotice.isNotice(batch))
-        .map(Envelope::decode)
-        .forEach(envelope -> openEnvelope(envelope, catalog, batches));
+        .forEach(carrier -> openEnvelope(carrier, catalog, batches));
+    batches.forEach(new CorrectionConfirmations(database)::recordApplied);
     if (database.queryLong("SELECT EXISTS (SELECT 1 FROM _syncline_unverified)") != 0) {
       batches.forEach(this::removeBatch);
       Set<Integer> authorIds =
@@ -151,11 +151,15 @@ public final class UnverifiedBatches {
     return batch.header().getPredecessorHead().equals(RECONSTRUCTED_HEAD);
   }
 
-  private void openEnvelope(Envelope envelope, Catalog catalog, List<Batch> mergingBatches) {
+  private void openEnvelope(Batch carrier, Catalog catalog, List<Batch> mergingBatches) {
+    Envelope envelope = Envelope.decode(carrier);
     Batch batch = envelope.batch();
     if (envelope.isRelease()) {
-      new QuarantinedBatchStore(database)
-          .holdBatch(batch, !new AppliedBatches(database).isPredecessorApplied(batch.header()));
+      QuarantinedBatchStore held = new QuarantinedBatchStore(database);
+      if (!held.isAppliedCorrection(batch)) {
+        held.holdBatch(batch, !new AppliedBatches(database).isPredecessorApplied(batch.header()));
+        new CorrectionConfirmations(database).recordRelease(batch, carrier);
+      }
       removeBatch(batch);
     } else if (!isApplied(batch, catalog, mergingBatches)) {
       addBatch(batch);

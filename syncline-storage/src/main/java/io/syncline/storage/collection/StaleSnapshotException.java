@@ -3,6 +3,7 @@ package io.syncline.storage.collection;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.util.Text;
+import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.log.Interval;
 
 /** A snapshot cannot replace a site's contents yet, because the site would lose edits. */
@@ -19,6 +20,10 @@ public final class StaleSnapshotException extends SynclineException {
         Text.format(
             "cannot load a snapshot of schemaVersion=%d at schemaVersion=%d; sync again with a depot that has migrated",
             snapshotVersion, siteVersion));
+  }
+
+  public StaleSnapshotException(CorrectionWaitStore.Wait wait) {
+    super("cannot load the depot's snapshot yet: " + wait.describeWait());
   }
 
   /** Takes a batch that the site has applied, and that the snapshot cannot apply yet. */

@@ -214,7 +214,7 @@ public final class ApplyPipeline implements AutoCloseable {
       liveSchemaVersion = schemaVersion;
       liveSiteIds.clear();
     }
-    return new BatchScheduler(stores.connection, stores.siteId, schemaVersion, rows);
+    return new BatchScheduler(stores, schemaVersion, rows);
   }
 
   /** Puts each site's batches in chain order, and keeps the order in which the sites alternate. */

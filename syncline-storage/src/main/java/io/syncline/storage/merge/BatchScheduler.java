@@ -9,6 +9,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.AwaitedWrites.Wait;
+import io.syncline.storage.batch.CorrectionDependencies;
 import io.syncline.storage.batch.Dependency;
 import io.syncline.storage.batch.Dependency.Kind;
 import io.syncline.storage.batch.HeldForkBatches;
@@ -61,6 +62,7 @@ final class BatchScheduler {
   private final HeldForkBatches forkBatches;
   private final RevivingInserts revivingInserts;
   private final PendingShadows pendingShadows;
+  private final CorrectionDependencies corrections;
   private final RowDependencies rows;
   private final boolean hasHeldBatches;
   private final Subscription subscription;
@@ -83,9 +85,10 @@ final class BatchScheduler {
   private final Map<Hash, Wait> waits = new HashMap<>();
   private long editCount;
 
-  BatchScheduler(MergeConnection connection, int siteId, int schemaVersion, RowDependencies rows) {
+  BatchScheduler(MergeStores stores, int schemaVersion, RowDependencies rows) {
+    MergeConnection connection = stores.connection;
     database = connection.getDatabase();
-    this.siteId = siteId;
+    siteId = stores.siteId;
     this.schemaVersion = schemaVersion;
     this.rows = rows;
     changeToken = connection.predictChangeToken();
@@ -96,6 +99,8 @@ final class BatchScheduler {
     forkBatches = new HeldForkBatches(database);
     revivingInserts = new RevivingInserts(database, schemaVersion);
     pendingShadows = new PendingShadows(database);
+    corrections =
+        new CorrectionDependencies(database, stores.schema, siteId, stores.clock.getEpochMillis());
     hasHeldBatches = !held.isEmpty();
     subscription = rows.getSubscription();
   }
@@ -118,6 +123,7 @@ final class BatchScheduler {
                 .thenComparing(CLOCK_ORDER));
     candidates.addAll(held.listReadyBatches(schemaVersion));
     candidates.addAll(awaited.listAwaitingBatches(schemaVersion));
+    candidates.addAll(corrections.listUnblockedBatches());
     return buildPlan(maxEditCount, Map.of());
   }
 
@@ -278,6 +284,7 @@ final class BatchScheduler {
       held.findCarrierHash(batch.hash())
           .ifPresent(hash -> dependencies.add(Dependency.ofBatch(Kind.CHAIN, hash)));
     }
+    dependencies.addAll(corrections.listDependencies(batch));
     dependencies.addAll(rows.listDependencies(batch, hasHeldBatches, selectedHashes));
     if (hasHeldBatches) {
       held.getRequiredClocks(batch.hash())

@@ -45,7 +45,7 @@ public final class MergeTransaction {
   public void mergeBatches(List<Batch> batches) {
     RowDependencies rows = new RowDependencies(stores, new HeldRowIndex(), List.of(), Map.of());
     MergePlan plan =
-        new BatchScheduler(stores.connection, stores.siteId, catalog.getVersion(), rows)
+        new BatchScheduler(stores, catalog.getVersion(), rows)
             .scheduleBatches(stores.applied.selectUnapplied(batches), Map.of());
     holdBatches(plan);
     applyBatches(plan.listApplicableBatches());

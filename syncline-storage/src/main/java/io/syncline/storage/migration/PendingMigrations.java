@@ -10,6 +10,8 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.batch.CorrectionConfirmations;
+import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.localtrigger.TriggerRetry;
@@ -41,7 +43,9 @@ public final class PendingMigrations {
   private @Nullable Consumer<List<Batch>> residualMerger;
   private long failedSchemaCookie = -1;
   private long retryTimeNanos;
+  private final CorrectionWait correctionWait;
   private boolean awaitsClocks;
+  private boolean awaitsCorrections;
   private int versionLimit = Integer.MAX_VALUE;
 
   /** The migration of the last attempt, if that ended with {@link EarlierEditsNeededException}. */
@@ -54,6 +58,7 @@ public final class PendingMigrations {
     state = new SchemaState(database);
     runner = schema.getRunner();
     clock = schema.getClock();
+    correctionWait = new CorrectionWait(schema);
   }
 
   boolean isDue() {
@@ -86,6 +91,20 @@ public final class PendingMigrations {
     } finally {
       versionLimit = Integer.MAX_VALUE;
     }
+  }
+
+  /** Runs {@code work}, during which no migration applies before the corrections that it needs. */
+  public void runAwaitingCorrections(Runnable work) {
+    awaitsCorrections = true;
+    try {
+      work.run();
+    } finally {
+      awaitsCorrections = false;
+    }
+  }
+
+  public CorrectionWait getCorrectionWait() {
+    return correctionWait;
   }
 
   /** Returns the recorded failure, unless a pin now excludes that migration. */
@@ -132,6 +151,23 @@ public final class PendingMigrations {
     new Conflicts(database).updateNames(migrations.get(migrations.size() - 1).getCatalog());
     new QuarantinedBatchStore(database).recordMigration(migrations.get(0).getVersion() - 1);
     state.setFailure(null);
+    new CorrectionWaitStore(database).clearWait();
+    deleteExpiredConfirmations(migrations.get(0));
+  }
+
+  /** Keeps them for a second correction period, because the site's clock can be slow. */
+  private void deleteExpiredConfirmations(Migration applied) {
+    long expiryMillis =
+        applied.getHeader().createdAtMillis() - Migration.CORRECTION_PERIOD.toMillis();
+    if (applied.getResidualEffects().isConfirmed()) {
+      new CorrectionConfirmations(database)
+          .deleteVersions(
+              version ->
+                  store
+                      .findMigration(version)
+                      .filter(migration -> !migration.isCorrectedAt(expiryMillis))
+                      .isPresent());
+    }
   }
 
   private int getTargetVersion() {
@@ -164,6 +200,7 @@ public final class PendingMigrations {
 
   private boolean needsOwnTransaction(Migration migration) {
     return !migration.getResidualEffects().batches().isEmpty()
+        || migration.getResidualEffects().isConfirmed()
         || new StagedEdits(database).hasEdits(migration)
         || !SiteObjects.listReplacedTables(migration).isEmpty()
         || new DropArchive(schema).mayNeedArchive(migration)
@@ -183,6 +220,9 @@ public final class PendingMigrations {
    * retries.
    */
   private boolean tryGroup(List<Migration> group, Set<SchemaObject> blamedObjects) {
+    if (recordCorrectionWait(group.get(0))) {
+      return false;
+    }
     if (needsClocksBeyondPin(group.get(0))) {
       storeFailure(
           Text.format(
@@ -235,6 +275,16 @@ public final class PendingMigrations {
     }
   }
 
+  /** Returns, and records, whether {@code migration} must await corrections. */
+  private boolean recordCorrectionWait(Migration migration) {
+    if (!awaitsCorrections || migration.getVersion() != schema.getVersion() + 1) {
+      return false;
+    }
+    Optional<CorrectionWaitStore.Wait> wait = correctionWait.findWait(migration);
+    new CorrectionWaitStore(database).storeWait(wait);
+    return wait.isPresent();
+  }
+
   /** Returns false, and records why, if {@code migration} must await collected row clocks. */
   private boolean prepareClocks(Migration migration) {
     ResidualClocks clocks = new ResidualClocks(database);
@@ -277,14 +327,22 @@ public final class PendingMigrations {
     return store.findMigration(version).orElseThrow().getCatalog().getTable(tableId);
   }
 
-  /** Another process may have migrated, or set a pin, before this one had the lock. */
+  /**
+   * Another process may have migrated, set a pin or made a late edit before this one had the lock.
+   */
   private void runIfNext(List<Migration> group, Set<SchemaObject> blamedObjects) {
     int firstVersion = group.get(0).getVersion();
     if (firstVersion == schema.getVersion() + 1
         && firstVersion + group.size() - 1 <= getTargetVersion()
-        && !isAwaitingClocks(group.get(0))) {
+        && !isAwaitingClocks(group.get(0))
+        && !recordCorrectionWait(group.get(0))) {
       new DropArchive(schema).writeArchive(group.get(0));
       runSiteMigrations(group, blamedObjects);
+      List<Batch> corrections =
+          awaitsCorrections ? correctionWait.releaseCorrections(group.get(0)) : List.of();
+      if (!corrections.isEmpty()) {
+        Objects.requireNonNull(residualMerger, "residualMerger").accept(corrections);
+      }
     }
   }
 

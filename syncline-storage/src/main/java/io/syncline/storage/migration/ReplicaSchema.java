@@ -8,6 +8,7 @@ import io.syncline.core.schema.ValidationError;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.localtrigger.TriggerRetry;
@@ -263,6 +264,7 @@ public final class ReplicaSchema implements SchemaHistory {
     new OldApplication(database).clear();
     PinOverride.permitWrites(database);
     state.setFailure(null);
+    new CorrectionWaitStore(database).clearWait();
     new StagedEdits(database).deleteThrough(Integer.MAX_VALUE);
     MigrationDefinedLocalObjects.clearTables(database, getCatalog());
   }

@@ -460,11 +460,20 @@ public final class SnapshotCatchUp {
       boolean isLastAttempt,
       boolean isOldestDepot,
       Runnable clockCheck) {
+    boolean endsCorrectionWait;
+    try {
+      endsCorrectionWait = replica.checkSnapshotEndsWait(file);
+    } catch (StaleSnapshotException e) {
+      return declineSnapshot(e, canDecline);
+    }
+    if (endsCorrectionWait && canDecline && !replica.getOutbox().isEmpty()) {
+      return Optional.empty(); // That load holds the write lock, and an application is saving.
+    }
     if (!SubscriptionCopier.readSubscription(file).equals(replica.getSubscription())) {
       return replaceContents(replica, file, canDecline, clockCheck);
     }
     try {
-      return canDecline
+      return canDecline && !endsCorrectionWait
           ? NonBlockingSnapshotMerge.tryMergeSnapshot(replica, file, services.getClock())
           : Optional.of(replica.mergeSnapshot(file));
     } catch (ReplacementNeededException e) {
@@ -495,11 +504,16 @@ public final class SnapshotCatchUp {
               .createRebuildPipeline(replica, RebuildPipeline.Scope.ALL_TRANSACTIONS)
               .rebuildReplica(file, clockCheck));
     } catch (StaleSnapshotException e) {
-      if (!canDecline) {
-        throw e;
-      }
-      LOGGER.info("cannot catch up from a snapshot: {}", e.getMessage());
-      return Optional.empty();
+      return declineSnapshot(e, canDecline);
     }
+  }
+
+  private static Optional<MergeResult> declineSnapshot(
+      StaleSnapshotException cause, boolean canDecline) {
+    if (!canDecline) {
+      throw cause;
+    }
+    LOGGER.info("cannot catch up from a snapshot: {}", cause.getMessage());
+    return Optional.empty();
   }
 }

@@ -32,6 +32,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +143,8 @@ final class ClientSession implements Link.Listener, PushSender.Target {
               .thenCompose(unused -> historyFetcher.applyLateMigrations())
               .thenCompose(unused -> checkOwnBatchesMissing()),
           isOwnBatchMissing -> {
-            if (isOwnBatchMissing || (isSnapshotOptional() && !canLoadSnapshot())) {
+            if (isOwnBatchMissing
+                || (isSnapshotOptional() && !canLoadSnapshot() && !maySnapshotHaveCorrections())) {
               reconnectForLog();
             } else {
               loadSnapshot();
@@ -438,13 +440,19 @@ final class ClientSession implements Link.Listener, PushSender.Target {
         && services.getApplier().getProblem() == null;
   }
 
+  private boolean maySnapshotHaveCorrections() {
+    return services.getApplier().awaitsCorrections() && !round.hasPushedEdits();
+  }
+
   private void reconnectForLog() {
     round.requestLog();
     roundEnd.completeExceptionally(new Failover.ReconnectException());
   }
 
   private void loadSnapshot() {
-    if (canLoadSnapshot() || round.isSubscriptionChangeDue()) {
+    if (canLoadSnapshot()
+        || round.isSubscriptionChangeDue()
+        || services.getApplier().awaitsCorrections()) {
       link.continueWith(
           round.loadSnapshot(link, isSnapshotOptional(), this::checkSealAllowed),
           unused -> roundEnd.completeExceptionally(new Failover.ReconnectException()));
@@ -504,9 +512,33 @@ final class ClientSession implements Link.Listener, PushSender.Target {
         && pushSender.isIdle()
         && relaySender.isDrained()) {
       isReporting = true;
+      if (tryAwaitCorrections()) {
+        return;
+      }
       String problem = pushFailure != null ? pushFailure.getMessage() : pullProblem;
       link.continueWith(reporter.reportRound(round.getElapsedMillis(), problem), this::endRound);
     }
+  }
+
+  /** Pulls again after a delay, so that a site which edits between its rounds still migrates. */
+  private boolean tryAwaitCorrections() {
+    if (round.isWatching()
+        || isDepotIsolated
+        || pushFailure != null
+        || pullProblem != null
+        || !services.getApplier().awaitsCorrections()) {
+      return false;
+    }
+    OptionalLong delayMillis = round.takeCorrectionDelayMillis();
+    delayMillis.ifPresent(
+        millis ->
+            services
+                .getEnvironment()
+                .getEventLoop()
+                .schedule(
+                    millis,
+                    () -> roundEnd.completeExceptionally(new Failover.ReconnectException())));
+    return delayMillis.isPresent();
   }
 
   private void endRound(Status status) {

@@ -21,6 +21,7 @@ import io.syncline.sync.wire.Link;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private static final Logger LOGGER = LoggerFactory.getLogger(SyncRound.class);
   private static final int MAX_SNAPSHOT_COUNT = 3;
   private static final int MAX_EXTRA_PULL_COUNT = 3;
+  private static final List<Integer> CORRECTION_DELAY_HEARTBEAT_COUNTS = List.of(1, 1, 2, 4, 4, 8);
 
   private final NodeServices services;
   private final SyncListener listener;
@@ -58,6 +60,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private int unusableSnapshotCount;
   private boolean needsLongerLog;
   private int extraPullCount;
+  private int correctionPullCount;
   private boolean isSnapshotLoaded;
   private boolean acceptsOwnEntries;
   private boolean isSnapshotRequested;
@@ -209,6 +212,23 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   /** Returns whether the round may pull once more, for writes that a late batch waits for. */
   boolean tryAddPull() {
     return ++extraPullCount <= MAX_EXTRA_PULL_COUNT;
+  }
+
+  /**
+   * Returns the delay before a further pull for the corrections of this round's push; empty if none
+   * is left.
+   */
+  OptionalLong takeCorrectionDelayMillis() {
+    return hasPushedEdits() && correctionPullCount < CORRECTION_DELAY_HEARTBEAT_COUNTS.size()
+        ? OptionalLong.of(
+            CORRECTION_DELAY_HEARTBEAT_COUNTS.get(correctionPullCount++)
+                * services.getSettings().heartbeatMillis())
+        : OptionalLong.empty();
+  }
+
+  boolean hasPushedEdits() {
+    return pushedEditCount > 0
+        || Objects.requireNonNull(session).getPushSender().getConfirmedEditCount() > 0;
   }
 
   /** Makes the next attempts ask for a snapshot in place of a long log. */

@@ -38,6 +38,7 @@ public final class Applier {
   private BooleanSupplier mergeGate = () -> true;
   private @Nullable String problem;
   private int schemaVersion;
+  private boolean awaitsCorrections;
   private long mergedEditCount;
   private boolean isRequested;
   private boolean isRunning;
@@ -70,6 +71,11 @@ public final class Applier {
   /** Returns the schema version after the last step. */
   public int getSchemaVersion() {
     return schemaVersion;
+  }
+
+  /** Returns whether, after the last step, the next migration waits for corrections. */
+  public boolean awaitsCorrections() {
+    return awaitsCorrections;
   }
 
   /** Returns the number of edits that merges have applied or held. */
@@ -166,6 +172,7 @@ public final class Applier {
 
     applied = step.applied();
     schemaVersion = step.schemaVersion();
+    awaitsCorrections = step.awaitsCorrections();
     problem = step.problem();
     if (step.byteCount() > 0) {
       mergedEditCount += step.result().getAppliedEditCount() + step.result().getHeldEditCount();

@@ -50,6 +50,7 @@ final class MergeLoop implements AutoCloseable {
    * @param byteCount the size of the merged batches; 0 for a replay
    * @param heldEditCount after a replay, the edits that remain in the quarantine
    * @param unapplied if not null, all that was left to do when the step began
+   * @param awaitsCorrections whether the next migration waits for the corrections of late edits
    * @param problem why received changes do not apply; null if they do
    */
   record Step(
@@ -59,6 +60,7 @@ final class MergeLoop implements AutoCloseable {
       VersionVector applied,
       @Nullable List<Interval> unapplied,
       int schemaVersion,
+      boolean awaitsCorrections,
       @Nullable String problem) {
     boolean hasProgress() {
       return byteCount > 0 || result.hasProgress() || unapplied == null;
@@ -192,6 +194,7 @@ final class MergeLoop implements AutoCloseable {
         applied,
         unapplied,
         replica.getSchema().getVersion(),
+        replica.findCorrectionWait().isPresent(),
         findProblem(replica));
   }
 

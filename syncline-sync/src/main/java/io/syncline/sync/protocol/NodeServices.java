@@ -8,6 +8,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.LockWait;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.log.SnapshotRanges;
@@ -196,6 +197,7 @@ public final class NodeServices {
           }
           SiteWarnings.listWarnings(getSite(), opened).stream()
               .findFirst()
+              .or(() -> opened.findCorrectionWait().map(CorrectionWaitStore.Wait::describeWait))
               .ifPresent(status::setWarning);
           return status.build();
         });

@@ -12,6 +12,7 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.file.PageWriteAbortedException;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.QuarantinedBatchStore;
@@ -341,6 +342,7 @@ final class SnapshotMerge {
     stores.advanceClock(MergeStores.readMaxClock(snapshot));
     new DeliveryTimes(stores.database).recordSnapshot(MergeStores.readMaxClock(snapshot));
     mergeQuarantines();
+    new CorrectionConfirmations(stores.database).copyFrom(snapshot);
     PendingUpdates.linkInserts(stores.database, stores.held::forEachBatch);
   }
 

@@ -1,0 +1,270 @@
+package io.syncline.planner.correction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.core.util.Text;
+import io.syncline.storage.ExpectedFailure;
+import io.syncline.storage.Replica;
+import io.syncline.storage.merge.WriterMode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * After every merge, replay and migration of a generated history, each site but headquarters shows
+ * its own writes, and no value that nobody wrote. In the end no site waits. Set {@code
+ * -Dsyncline.fuzz.seedCount} for a long run.
+ */
+@Tag("full")
+class UncorrectedEditHistoryTest {
+  private static final int STEP_COUNT = 90;
+  private static final int STEPS_PER_FILE = 18;
+  private static final int SITE_COUNT = 5;
+
+  private static final String SCHEMA =
+      """
+      CREATE TABLE customer(id INTEGER PRIMARY KEY, region TEXT NOT NULL);
+      CREATE TABLE job(code TEXT PRIMARY KEY, customer_id INT, state TEXT, note TEXT);
+      CREATE TABLE memo(id INTEGER PRIMARY KEY);
+      INSERT INTO customer VALUES (1, 'north');
+      INSERT INTO job VALUES ('J2', 1, 'new', ''), ('J3', 1, 'new', ''), ('J4', 1, 'new', ''), ('J5', 1, 'new', '')""";
+
+  /** The files apply in any order. {@code %1$s} has the columns of {@code job} but its key. */
+  private enum File {
+    LOOKUP(
+        """
+        CREATE TABLE state(id INTEGER PRIMARY KEY, name TEXT UNIQUE);
+        INSERT INTO state(name) VALUES ('new'), ('open'), ('done');
+        ALTER TABLE job ADD state_id INT;
+        UPDATE job SET state_id = (SELECT id FROM state WHERE name = job.state);
+        ALTER TABLE job DROP state"""),
+    BACKFILL(
+        """
+        ALTER TABLE job ADD region TEXT NOT NULL DEFAULT 'placeholder';
+        UPDATE job SET region = (SELECT region FROM customer WHERE id = customer_id)"""),
+    KEY_CHANGE(
+        """
+        CREATE TABLE new_job(id INTEGER PRIMARY KEY, code TEXT, %1$s);
+        INSERT INTO new_job(code, %1$s) SELECT code, %1$s FROM job;
+        DROP TABLE job;
+        ALTER TABLE new_job RENAME TO job"""),
+    RENAME("ALTER TABLE memo RENAME TO memo_2; ALTER TABLE memo_2 RENAME TO memo");
+
+    private final String sql;
+
+    File(String sql) {
+      this.sql = sql;
+    }
+  }
+
+  /** Per author's site id, the last state of each of its jobs. */
+  private final Map<Integer, Map<String, String>> statesByAuthor = new HashMap<>();
+
+  private final List<String> events = new ArrayList<>();
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("syncline.fuzz.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("syncline.fuzz.seedCount", 8));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void everyStateHasOnlyWrittenValues(long seed, @TempDir Path directory) {
+    SplittableRandom random = new SplittableRandom(seed);
+    events.add("seed=" + seed);
+    WriterMode writerMode = random.nextBoolean() ? WriterMode.SQL : WriterMode.PAGE;
+    try (CorrectionFleet fleet = new CorrectionFleet(directory, SITE_COUNT, writerMode, SCHEMA)) {
+      for (int siteId = 2; siteId <= SITE_COUNT; siteId++) {
+        statesByAuthor.put(siteId, new TreeMap<>(Map.of("J" + siteId, "new")));
+      }
+      fleet.exchangeBatches();
+      fleet.enableCorrectionWaits();
+      fleet.setStateListener(this::checkState);
+      List<File> files = new ArrayList<>(List.of(File.values()));
+      for (int step = 0; step < STEP_COUNT; step++) {
+        if (step % STEPS_PER_FILE == 6 && !files.isEmpty()) {
+          publishFile(fleet, files.remove(random.nextInt(files.size())), random);
+        } else if (random.nextInt(5) == 0) {
+          runHeadquartersStep(fleet, random);
+        } else {
+          runSiteStep(fleet, fleet.getReplicas().get(random.nextInt(1, SITE_COUNT)), random);
+        }
+      }
+      fleet.getReplicas().forEach(site -> site.getSchema().clearPin());
+      fleet.getReplicas().forEach(Replica::sealEdits);
+      fleet.syncAll();
+      checkFinalState(fleet);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("late20")
+  void headquartersShowsNoPlaceholder(@TempDir Path directory) {
+    try (CorrectionFleet fleet = new CorrectionFleet(directory, 2, WriterMode.SQL, SCHEMA)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      fleet.exchangeBatches();
+      fleet.publishMigration(File.BACKFILL.sql);
+      fleet.editRows(laptop, "INSERT INTO job VALUES ('K', 1, 'new', '')");
+      fleet.pushBatches(laptop);
+      fleet.pullBatches(fleet.getHeadquarters(), batch -> true);
+
+      assertThat(queryTexts(fleet.getHeadquarters(), "SELECT region FROM job"))
+          .containsOnly("north");
+    }
+  }
+
+  private void publishFile(CorrectionFleet fleet, File file, SplittableRandom random) {
+    events.add("publish " + file);
+    Replica headquarters = fleet.getHeadquarters();
+    List<String> columnNames = new ArrayList<>(listColumns(headquarters));
+    columnNames.remove("code");
+    fleet.publishMigration(
+        Text.format(file.sql, String.join(", ", columnNames)),
+        () -> fleet.pullBatches(headquarters, batch -> random.nextBoolean()));
+  }
+
+  /** Its own edits of late rows precede their confirmation in its chain. */
+  private void runHeadquartersStep(CorrectionFleet fleet, SplittableRandom random) {
+    events.add("headquarters");
+    Replica headquarters = fleet.getHeadquarters();
+    fleet.pullBatches(headquarters, batch -> random.nextInt(10) > 0);
+    if (random.nextInt(3) == 0) {
+      fleet.editRows(headquarters, "UPDATE job SET note = 'n" + events.size() + "'");
+    }
+    try {
+      fleet.correctLateEdits(
+          () -> {
+            if (random.nextInt(10) == 0) {
+              throw new CancellationException();
+            }
+          });
+    } catch (CancellationException e) {
+      events.add("crash");
+    }
+    fleet.pushBatches(headquarters);
+  }
+
+  private void runSiteStep(CorrectionFleet fleet, Replica site, SplittableRandom random) {
+    int action = random.nextInt(12);
+    events.add(Text.format("siteId=%d action=%d", site.getSiteId(), action));
+    if (action < 5) {
+      editJob(fleet, site, random);
+    } else if (action == 5) {
+      site.getSchema().setPin(site.getSchema().getVersion() + random.nextInt(2));
+    } else if (action == 6) {
+      site.getSchema().clearPin();
+    } else {
+      fleet.migrateSite(site);
+      site.sealEdits();
+      fleet.pushBatches(site);
+      fleet.pullBatches(site, batch -> random.nextInt(8) > 0);
+    }
+  }
+
+  /** Edits stay unsealed until the site's next sync. */
+  private void editJob(CorrectionFleet fleet, Replica site, SplittableRandom random) {
+    Map<String, String> states = statesByAuthor.getOrDefault(site.getSiteId(), Map.of());
+    List<String> columnNames = listColumns(site);
+    int stateIndex = random.nextInt(3);
+    String state = List.of("new", "open", "done").get(stateIndex);
+    boolean hasLookup = columnNames.contains("state_id");
+    String stateColumn = hasLookup ? "state_id" : "state";
+    String stateValue = hasLookup ? String.valueOf(stateIndex + 1) : "'" + state + "'";
+    boolean isInsert = random.nextBoolean();
+    String code =
+        isInsert
+            ? "K" + events.size()
+            : List.copyOf(states.keySet()).get(random.nextInt(states.size()));
+    boolean hasRegion = columnNames.contains("region");
+    String sql =
+        isInsert
+            ? Text.format(
+                "INSERT INTO job(code, customer_id, %s%s) VALUES ('%s', 1, %s%s)",
+                stateColumn,
+                hasRegion ? ", region" : "",
+                code,
+                stateValue,
+                hasRegion ? ", 'north'" : "")
+            : Text.format(
+                "UPDATE job SET %s = %s WHERE code = '%s'", stateColumn, stateValue, code);
+    events.add(sql);
+    fleet.advanceTime(Duration.ofSeconds(1));
+    site.getDatabase().runInTransaction(() -> site.getDatabase().executeScript(sql));
+    states.put(code, state);
+  }
+
+  private void checkState(Replica site) {
+    Map<String, String> ownStates = statesByAuthor.get(site.getSiteId());
+    if (ownStates == null) {
+      return;
+    }
+    String description = describeSite(site);
+    Map<String, String> states = readStates(site);
+    assertThat(states).as("%s", description).containsAllEntriesOf(ownStates);
+    assertThat(states.values()).as("%s", description).isSubsetOf("new", "open", "done");
+    if (listColumns(site).contains("region")) {
+      assertThat(queryTexts(site, "SELECT DISTINCT coalesce(region, 'null') FROM job"))
+          .as("%s", description)
+          .containsExactly("north");
+    }
+  }
+
+  private void checkFinalState(CorrectionFleet fleet) {
+    Map<String, String> expectedStates = new TreeMap<>();
+    statesByAuthor.values().forEach(expectedStates::putAll);
+    for (Replica site : fleet.getReplicas()) {
+      String description = describeSite(site);
+      assertThat(site.getSchema().getVersion())
+          .as("%s", description)
+          .isEqualTo(File.values().length + 1);
+      assertThat(site.getStatus().quarantinedEditCount()).as("%s", description).isZero();
+      assertThat(readStates(site)).as("%s", description).isEqualTo(expectedStates);
+      assertThat(site.computeDigest())
+          .as("%s", description)
+          .isEqualTo(fleet.getHeadquarters().computeDigest());
+    }
+  }
+
+  private String describeSite(Replica site) {
+    return Text.format(
+        "siteId=%d, version=%d, wait=%s, held=%s, events=%s",
+        site.getSiteId(),
+        site.getSchema().getVersion(),
+        site.findCorrectionWait(),
+        site.getQuarantine().listGroups(),
+        events);
+  }
+
+  private static Map<String, String> readStates(Replica site) {
+    Map<String, String> states = new TreeMap<>();
+    site.getDatabase()
+        .forEachRow(
+            Text.format(
+                "SELECT code, coalesce(%s, 'null') FROM job",
+                listColumns(site).contains("state_id")
+                    ? "(SELECT name FROM state WHERE state.id = state_id)"
+                    : "state"),
+            row -> states.merge(row.getString(0), row.getString(1), String::concat));
+    return states;
+  }
+
+  private static List<String> listColumns(Replica site) {
+    return queryTexts(site, "SELECT name FROM pragma_table_info('job')");
+  }
+
+  private static List<String> queryTexts(Replica site, String sql) {
+    return site.getDatabase().queryList(sql, row -> row.getString(0));
+  }
+}
