@@ -7,6 +7,7 @@ import io.syncline.cli.report.FleetMember;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.Violations;
 import io.syncline.sync.depot.FleetStatus;
+import io.syncline.sync.site.DiskSpace;
 import io.syncline.sync.site.Site;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -77,6 +78,8 @@ final class FleetCommand extends SiteCommand {
             .addField("outdated_sites", FleetStatus.listOutdatedSiteNames(site))
             .addField("violation_count", countsViolations ? countViolations(site) : null)
             .addField("sites", sites));
+    DiskSpace.findWarning(site)
+        .ifPresent(warning -> printWarning(warning + ". Until then this list is not updated"));
     return ExitCode.DONE;
   }
 

@@ -37,6 +37,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +67,10 @@ final class Gossip implements NeighborDialer.Network {
   private final Set<Long> unannouncedStreamIds = new TreeSet<>();
   private final Throttle announcer;
   private final Throttle recordSender;
+
+  /** This depot's latest status, if the log could not store it, as on a full disk. */
+  private @Nullable SiteRecord unstoredStatus;
+
   private Map<Integer, Address> peerAddresses = Map.of();
 
   /** The depot around the gossip. */
@@ -384,6 +389,7 @@ final class Gossip implements NeighborDialer.Network {
               ? VectorCodec.encodeCompact(heads, siteId)
               : VectorCodec.encodeFull(heads.selectDepotStreams(siteId));
       item.setOwnHeads(ownHeads.getExplicit()).setOwnCheckpoint(ownHeads.getCheckpoint());
+      return publishOwnStatus(item.build());
     }
     return mergeSiteRecords(
         List.of(
@@ -392,6 +398,21 @@ final class Gossip implements NeighborDialer.Network {
                     item.build(), services.getSite().getCredentials().signer())
                 : item.build()),
         services.getSiteId());
+  }
+
+  private CompletableFuture<Void> publishOwnStatus(SiteRecord status) {
+    return mergeSiteRecords(List.of(status), services.getSiteId())
+        .whenComplete(
+            (unused, failure) -> {
+              unstoredStatus = failure == null ? null : status;
+              if (failure != null) {
+                recordSender.requestRun();
+              }
+            });
+  }
+
+  @Nullable SiteRecord getUnstoredStatus() {
+    return unstoredStatus;
   }
 
   @Override

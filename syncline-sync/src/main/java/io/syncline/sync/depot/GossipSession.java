@@ -11,6 +11,8 @@ import io.syncline.sync.protocol.StoredRange;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
+import io.syncline.sync.protocol.wire.SiteRecord;
+import io.syncline.sync.protocol.wire.SiteRecords;
 import io.syncline.sync.protocol.wire.Vector;
 import io.syncline.sync.wire.Handshakes;
 import io.syncline.sync.wire.Link;
@@ -103,6 +105,10 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   }
 
   void sendSiteRecords() {
+    SiteRecord status = gossip.getUnstoredStatus();
+    if (status != null) {
+      link.send(Message.newBuilder().setSiteRecords(SiteRecords.newBuilder().addRecords(status)));
+    }
     recordSender.sendChanges();
   }
 

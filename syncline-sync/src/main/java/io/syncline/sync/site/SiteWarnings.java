@@ -18,6 +18,7 @@ public final class SiteWarnings {
   /** Returns the most urgent warning first. */
   public static List<String> listWarnings(Site site, Replica replica) {
     List<String> warnings = new ArrayList<>();
+    DiskSpace.findWarning(site).ifPresent(warnings::add);
     PinOverride.findWarning(replica.getDatabase()).ifPresent(warnings::add);
     warnings.addAll(LockMonitor.listWarnings(replica.getDatabase().getFile()));
     try {
