@@ -373,6 +373,34 @@ class CollectedConflictTest {
   }
 
   @Test
+  @ExpectedFailure("list20")
+  void listsDeleteThatLosesAfterTheDepotHistory() {
+    fleet.commitBatch(ana, DELETE_SQL);
+    collectClocksAfter(ana, 411);
+
+    mergeBatches(ana, fleet.commitBatch(ben, REPLACE_SQL));
+
+    assertThat(queryRows(ana, "SELECT state FROM job WHERE id = 1")).containsExactly("'billed'");
+    assertThat(listKinds()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("list22")
+  void listsWriteThatTiesWithAFoldedWriteOfACopy() {
+    sealBatch(ana);
+    Path copyFile = directory.resolve("copy.db");
+    DatabaseFiles.copyPages(ana.getDatabase(), copyFile);
+    try (Replica copy = Replica.open(copyFile, fleet)) {
+      fleet.commitBatch(ana, "UPDATE job SET state = 'lost' WHERE id = 1");
+      copy.getDatabase().executeScript("UPDATE job SET state = 'simultaneous' WHERE id = 1");
+
+      mergeBatches(ana, fleet.commitBatch(copy, UPDATE_SQL));
+    }
+
+    assertThat(queryRows(ana, "SELECT lost_value FROM syncline_conflicts")).contains("'lost'");
+  }
+
+  @Test
   void listsDeleteThatLosesAfterAYear() {
     fleet.commitBatch(ana, DELETE_SQL);
     collectClocksAfter(ana, 365);
@@ -591,6 +619,26 @@ class CollectedConflictTest {
         hash -> Optional.empty(),
         target -> {});
     return restored;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "5, 0", "20, 1"})
+  void judgesAWriteByItsArrivalInTheDepotsLog(int delayDayCount, int expectedCount) {
+    deliverAndCollect();
+    fleet.advanceClock(6 * DAY_MILLIS);
+    Batch winner = fleet.commitBatch(ben, UPDATE_SQL);
+    DeliveryTimes deliveries = new DeliveryTimes(ana.getDatabase());
+
+    for (DeliveryTimes.ReceiptGroup group :
+        deliveries.listUnverifiedReceipts(fleet.getEpochMillis())) {
+      deliveries.recordArrival(
+          group.writeMillis(),
+          group.writeMillis() + delayDayCount * DAY_MILLIS,
+          fleet.getEpochMillis());
+    }
+    mergeBatches(ana, winner);
+
+    assertThat(listLostStates()).hasSize(expectedCount);
   }
 
   private Batch deliverAndCollect() {

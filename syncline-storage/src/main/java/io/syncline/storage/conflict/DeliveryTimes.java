@@ -19,7 +19,9 @@ import java.util.function.Predicate;
  * cannot name it as replaced, but had received every write that was delivered before its {@link
  * CompletenessWatermark} time.
  *
- * <p>A write is delivered soon after it was made, or at the end of a recorded offline period.
+ * <p>A write is delivered soon after it was made, or at the end of a recorded offline period. A
+ * receipt shows no lasting delivery, and a new file has no periods, so depots also say since when
+ * their logs have had the site's batches.
  */
 public final class DeliveryTimes {
   static final String CONTACT_MILLIS = "contact_millis";
@@ -44,6 +46,8 @@ public final class DeliveryTimes {
    */
   private static final int MARGINS_PER_HISTORY = 10;
 
+  private static final int MAX_RECEIPT_COUNT = 1_000;
+
   private final Database database;
   private final Metadata metadata;
 
@@ -55,6 +59,11 @@ public final class DeliveryTimes {
   }
 
   private record OfflinePeriod(long startMillis, long endMillis, long deliveredClock) {}
+
+  /**
+   * The last receipt of some batches in one stream, whose oldest edit is from {@code writeMillis}.
+   */
+  public record ReceiptGroup(long streamId, long endOffset, long writeMillis) {}
 
   public DeliveryTimes(Database database) {
     this.database = database;
@@ -109,11 +118,72 @@ public final class DeliveryTimes {
     if (minClock <= metadata.getLong(DELIVERED_CLOCK)
         && nowMillis - writeMillis > 2 * (metadata.getLong(HISTORY_MILLIS) / MARGINS_PER_HISTORY)) {
       addOfflinePeriod(new OfflinePeriod(writeMillis, nowMillis, 0));
-      database.execute(
-          "UPDATE _syncline_conflict SET kind = 'undetermined', detected_at = max(detected_at, ?) WHERE kind = 'tracked' AND table_id > 0 AND winner_clock NOT NULL AND clock >= ?",
-          nowMillis,
-          minClock);
+      listTrackedWrites(minClock, Long.MAX_VALUE, nowMillis);
     }
+  }
+
+  /** Revises the judgment that their winners had received the writes in a range of clocks. */
+  private void listTrackedWrites(long minClock, long maxClock, long nowMillis) {
+    database.execute(
+        "UPDATE _syncline_conflict SET kind = 'undetermined', detected_at = max(detected_at, ?) WHERE kind = 'tracked' AND table_id > 0 AND winner_clock NOT NULL AND clock BETWEEN ? AND ?",
+        nowMillis,
+        minClock,
+        maxClock);
+  }
+
+  /**
+   * Returns the receipts for {@link #recordArrival}, if the site has been out of contact. Their
+   * depot can have lost the batches meanwhile, and regained them from another device.
+   */
+  public List<ReceiptGroup> listUnverifiedReceipts(long nowMillis) {
+    long marginMillis = metadata.getLong(HISTORY_MILLIS) / MARGINS_PER_HISTORY;
+    if (marginMillis == 0 || nowMillis - metadata.getLong(CONTACT_MILLIS) <= 2 * marginMillis) {
+      return List.of();
+    }
+    return database.queryList(
+        """
+        SELECT header, stream_id, end_offset FROM _syncline_sealed JOIN (
+          SELECT min(sequence) AS sequence, receipt_stream AS stream_id, max(receipt_offset) AS end_offset
+          FROM _syncline_sealed WHERE receipt_offset > 0 GROUP BY receipt_stream, sealed_at / ?
+        ) USING (sequence) ORDER BY sequence DESC LIMIT ?""",
+        row ->
+            new ReceiptGroup(
+                row.getLong(1),
+                row.getLong(2),
+                Timestamp.toEpochMillis(readHeader(row).minClock())),
+        marginMillis,
+        MAX_RECEIPT_COUNT);
+  }
+
+  /**
+   * Records that a depot's log received the site's write of {@code writeMillis} at {@code
+   * arrivalMillis}. Call it before that depot's batches are merged. It writes only a new delay.
+   */
+  public void recordArrival(long writeMillis, long arrivalMillis, long nowMillis) {
+    if (arrivalMillis > computeDeliveryMillis(Timestamp.toClock(writeMillis))) {
+      database.runInTransaction(
+          () -> {
+            addOfflinePeriod(new OfflinePeriod(writeMillis, arrivalMillis, 0));
+            // Merges have judged the writes that a snapshot returned before the search for them.
+            UnexaminedPeriod.findUnsearchedPeriod(database, nowMillis)
+                .ifPresent(
+                    period ->
+                        listTrackedWrites(
+                            Timestamp.toClock(Math.max(writeMillis, period.startMillis())),
+                            Timestamp.toClock(Math.min(arrivalMillis, period.endMillis()) + 1),
+                            nowMillis));
+          });
+    }
+  }
+
+  /** Returns the time by which the site's write at {@code writeClock} had reached the fleet. */
+  private long computeDeliveryMillis(long writeClock) {
+    long writeMillis = Timestamp.toEpochMillis(writeClock);
+    long marginMillis = metadata.getLong(HISTORY_MILLIS) / MARGINS_PER_HISTORY;
+    return listOfflinePeriods().stream()
+        .filter(period -> period.startMillis <= writeMillis && period.deliveredClock < writeClock)
+        .mapToLong(OfflinePeriod::endMillis)
+        .reduce(writeMillis + 2 * marginMillis, Math::max);
   }
 
   /** Call it in the transaction that loads a snapshot with writes up to {@code maxClock}. */
@@ -152,13 +222,7 @@ public final class DeliveryTimes {
           : Reception.UNKNOWN;
     }
     long historyMillis = metadata.getLong(HISTORY_MILLIS);
-    long deliveryMillis =
-        listOfflinePeriods().stream()
-            .filter(
-                period ->
-                    period.startMillis <= writeMillis && period.deliveredClock < writeTime.clock())
-            .mapToLong(OfflinePeriod::endMillis)
-            .reduce(writeMillis + 2 * (historyMillis / MARGINS_PER_HISTORY), Math::max);
+    long deliveryMillis = computeDeliveryMillis(writeTime.clock());
     long completeMillis =
         ReplacedTime.findCompleteMillis(replacedTime, editTime)
             .orElse(

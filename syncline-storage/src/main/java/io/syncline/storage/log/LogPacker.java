@@ -2,6 +2,7 @@ package io.syncline.storage.log;
 
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogPacker {
   private static final int MAX_SCANNED_RECORD_COUNT = 10_000;
+
+  /** Bounds the error of {@link LogReader#findArrivalMillis} for a packed record. */
+  private static final long MAX_ARRIVAL_SPREAD_MILLIS = Duration.ofDays(1).toMillis();
 
   private final Database database;
 
@@ -84,13 +88,18 @@ public final class LogPacker {
     try (Statement row =
         database.prepare(
             """
-        SELECT end_offset, end_byte - start_byte, end_offset - start_offset FROM stream_range
+        SELECT end_offset, end_byte - start_byte, end_offset - start_offset, received_millis FROM stream_range
         WHERE stream_id = ? AND end_offset > ? AND end_offset <= ? ORDER BY end_offset LIMIT ?""")) {
       row.bindAll(streamId, startOffset, headOffset, MAX_SCANNED_RECORD_COUNT);
+      long firstMillis = 0;
       for (long byteCount = 0; row.step(); ) {
         boolean isSmall = row.getLong(1) < row.getLong(2) * PackedEntries.LARGE_ENTRY_BYTES;
         byteCount += isSmall ? row.getLong(1) : 0;
-        if (run != null && (isSmall != run.hasSmallEntries() || byteCount > maxByteCount)) {
+        if (run == null) {
+          firstMillis = row.getLong(3);
+        } else if (isSmall != run.hasSmallEntries()
+            || byteCount > maxByteCount
+            || row.getLong(3) - firstMillis > MAX_ARRIVAL_SPREAD_MILLIS) {
           break;
         }
         run = new Run(new Interval(streamId, startOffset, row.getLong(0)), isSmall);

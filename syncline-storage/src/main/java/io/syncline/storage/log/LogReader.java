@@ -66,6 +66,13 @@ public final class LogReader {
     return queryNextRecord("id", interval.streamId(), interval.startOffset());
   }
 
+  /** Returns when the entry that ends at {@code endOffset} arrived, or 0 if the log lacks it. */
+  public long findArrivalMillis(long streamId, long endOffset) {
+    return findRecordStart(streamId, endOffset - 1) < endOffset
+        ? queryNextRecord("received_millis", streamId, endOffset - 1)
+        : 0;
+  }
+
   /**
    * Returns where the first record that ends after {@code offset} starts; the maximum if none does.
    */

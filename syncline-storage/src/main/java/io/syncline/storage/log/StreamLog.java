@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -146,11 +147,17 @@ public final class StreamLog implements AutoCloseable {
 
   /** Passes each retained batch within {@code endOffsets}, a released one without its envelope. */
   public void forEachBatch(VersionVector endOffsets, Consumer<Batch> consumer) {
+    forEachLoggedBatch(endOffsets, (batch, position) -> consumer.accept(batch));
+  }
+
+  /** Like {@link #forEachBatch}, and also passes each batch's position. */
+  public void forEachLoggedBatch(
+      VersionVector endOffsets, BiConsumer<Batch, LoggedBatch> consumer) {
     BatchCursor cursor = getReader().openBatchCursor(getLogStartOffsets().listMissing(endOffsets));
     for (LoggedBatch batch = cursor.readNextBatch();
         batch != null;
         batch = cursor.readNextBatch()) {
-      consumer.accept(Envelope.unwrapRelease(Batch.decode(batch.encoded())));
+      consumer.accept(Envelope.unwrapRelease(Batch.decode(batch.encoded())), batch);
     }
   }
 

@@ -8,6 +8,7 @@ import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.Applier;
+import io.syncline.sync.protocol.BatchArrivals;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.RangeReceiver;
@@ -147,6 +148,15 @@ final class ServerSession implements Link.Listener {
                   welcome
                       .setFleetStepMillis(step.stepMillis())
                       .setFleetStepEndMillis(step.endMillis());
+                  return plan;
+                })
+            .thenCombine(
+                services
+                    .getLog()
+                    .submitRead(
+                        log -> BatchArrivals.answerQueries(log, hello.getReceiptQueriesList())),
+                (plan, arrivals) -> {
+                  welcome.addAllArrivals(arrivals);
                   return plan;
                 })
             .thenCombine(

@@ -7,6 +7,7 @@ import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
+import io.syncline.sync.protocol.wire.Arrival;
 import io.syncline.sync.protocol.wire.ComparisonReply;
 import io.syncline.sync.protocol.wire.ComparisonRequest;
 import io.syncline.sync.protocol.wire.Message;
@@ -17,6 +18,7 @@ import io.syncline.sync.site.Site;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.ProtocolException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -238,7 +240,8 @@ public final class ComparisonServer {
                         .tryReadPinnedReplica(
                             replica, request.getPinnedVersion(), siteId, responder)
                         .orElseGet(() -> responder.apply(replica)));
-    link.suspendUntil(answer.whenComplete(onComputed), history -> sendHistory(link, history));
+    link.suspendUntil(
+        answer.whenComplete(onComputed), history -> sendHistory(link, history, List.of()));
   }
 
   private void answerLostWriteQuery(
@@ -266,19 +269,19 @@ public final class ComparisonServer {
           if (reply.getHistory().isEmpty()) {
             sendPart(link, reply.toBuilder());
           } else {
-            sendHistory(link, reply.getHistory().toByteArray());
+            sendHistory(link, reply.getHistory().toByteArray(), reply.getArrivalsList());
           }
         });
   }
 
-  private static void sendHistory(Link link, byte[] history) {
+  private static void sendHistory(Link link, byte[] history, List<Arrival> arrivals) {
     for (int start = 0; start < history.length; start += HISTORY_PART_BYTES) {
       int length = Math.min(HISTORY_PART_BYTES, history.length - start);
       ComparisonReply.Builder part =
           ComparisonReply.newBuilder()
               .setHistory(ByteString.copyFrom(history, start, length))
               .setIsContinued(start + length < history.length);
-      sendPart(link, part);
+      sendPart(link, part.getIsContinued() ? part : part.addAllArrivals(arrivals));
     }
   }
 

@@ -11,6 +11,7 @@ import io.syncline.storage.conflict.UnexaminedPeriod;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.FleetView;
+import io.syncline.sync.protocol.BatchArrivals;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.wire.ComparisonReply;
 import io.syncline.sync.protocol.wire.ComparisonRequest;
@@ -68,10 +69,23 @@ final class LostWriteFetcher {
                 new UnexaminedPeriod(query.getStartMillis(), query.getEndMillis()))
             .setSubscription(subscription);
     try (StreamLog log = site.openLog()) {
+      BatchArrivals arrivals = new BatchArrivals(log);
       byte[] page =
           search.findPage(
-              query.getPageToken().toByteArray(), consumer -> log.forEachBatch(applied, consumer));
-      return reply.setHistory(ByteString.copyFrom(page)).build();
+              query.getPageToken().toByteArray(),
+              consumer ->
+                  log.forEachLoggedBatch(
+                      applied,
+                      (batch, position) -> {
+                        if (batch.header().siteId() == siteId) {
+                          arrivals.addBatch(batch, position);
+                        }
+                        consumer.accept(batch);
+                      }));
+      return reply
+          .setHistory(ByteString.copyFrom(page))
+          .addAllArrivals(arrivals.listArrivals())
+          .build();
     }
   }
 
@@ -144,9 +158,16 @@ final class LostWriteFetcher {
                 new VersionedRequest(
                     createRequest(replica, period, pageToken), replica.getAppliedVector()))
         .thenCompose(source::sendRequest)
-        .thenApply(reply -> new LostWritePage(reply.getHistory().toByteArray()))
         .thenCompose(
-            page -> runTransaction(replica -> storePage(replica, page)).thenApply(unused -> page))
+            reply -> {
+              LostWritePage page = new LostWritePage(reply.getHistory().toByteArray());
+              return runTransaction(
+                      replica -> {
+                        BatchArrivals.storeArrivals(replica, reply.getArrivalsList());
+                        storePage(replica, page);
+                      })
+                  .thenApply(unused -> page);
+            })
         .thenCompose(
             page ->
                 page.getNextPageToken().length == 0
