@@ -75,6 +75,9 @@ final class FaultSearch {
   /** The sum of the steps before each span, and after the last one. */
   private final long[] stepSumsMillis;
 
+  /** Whether a time service has confirmed the clock after each span, before it changed again. */
+  private final boolean[] isStepConfirmed;
+
   /** Takes the {@code spans} that follow {@code check}. */
   FaultSearch(ClockEvent check, List<Span> spans) {
     this.check = check;
@@ -82,6 +85,18 @@ final class FaultSearch {
     stepSumsMillis = new long[spans.size() + 1];
     for (int index = 0; index < spans.size(); index++) {
       stepSumsMillis[index + 1] = stepSumsMillis[index] + spans.get(index).netStepMillis;
+    }
+    isStepConfirmed = new boolean[spans.size()];
+    boolean isConfirmed = false;
+    for (int index = spans.size() - 1; index >= 0; index--) {
+      Span span = spans.get(index);
+      isStepConfirmed[index] = isConfirmed || span.end.machine().isSynchronized();
+      ClockEvent start = index == 0 ? check : spans.get(index - 1).end;
+      isConfirmed =
+          isStepConfirmed[index]
+              && span.isMeasured
+              && isWithinSkew(span.netStepMillis)
+              && start.measureSlew(span.end) == 0;
     }
   }
 
@@ -157,8 +172,7 @@ final class FaultSearch {
         createState(state, steppedMillis, Cause.NONE, isWithinSkew(steppedMillis) ? 0 : stepCost));
     boolean isVirtual = !span.end.machine().isPhysical();
     if (span.netStepMillis > MAX_SKEW_MILLIS && state.isRight() && isAfterSleep) {
-      int cost =
-          span.end.machine().isSynchronized() ? WRONG_START_COST : UNCONFIRMED_CORRECTION_COST;
+      int cost = isStepConfirmed[index] ? WRONG_START_COST : UNCONFIRMED_CORRECTION_COST;
       successors.add(
           createState(state, state.errorMillis, Cause.SLOW_RESUME, isVirtual ? PAUSE_COST : cost));
     } else if (span.netStepMillis > MAX_SKEW_MILLIS && isVirtual) {

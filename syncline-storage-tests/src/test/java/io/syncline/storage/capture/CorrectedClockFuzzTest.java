@@ -106,6 +106,31 @@ class CorrectedClockFuzzTest extends RestampingTestBase {
     assertThat(sealEdits()).isEqualTo(trueMillis);
   }
 
+  /** The confirmation lapses again, and no edit needs the anchor that has it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsALateConfirmationOnlyOfAnUnchangedClock(boolean isStepWrong) {
+    clock.setPhysical(true);
+    clock.enableRawClock();
+    outbox.recordClockAccepted(0);
+    clock.sleepMachine(8 * HOUR, isStepWrong ? 0 : -2 * HOUR);
+    clock.setError(isStepWrong ? 2 * HOUR : 0);
+    commitEdit(MINUTE);
+    clock.advanceTime(5 * HOUR);
+    clock.synchronizeClock();
+    outbox.anchorClock();
+    clock.setError(0);
+    for (int index = 0; index < 3; index++) {
+      clock.advanceTime(5 * HOUR);
+      outbox.anchorClock();
+    }
+    commitEdit(MINUTE);
+    clock.advanceTime(12 * HOUR);
+    rebootMachine();
+
+    assertThat(sealEdits()).isEqualTo(trueMillis);
+  }
+
   @Test
   void takesNoStepOfTheFleetForTheCorrectionOfAResume() {
     outbox.recordClockAccepted(0);

@@ -336,8 +336,8 @@ final class ClockSamples {
 
   /**
    * Of checks without an edit or a step between them, the first and the last are needed. A reading
-   * is needed next to a step or a sleep, after slewing, if it is behind an edit, or if it is the
-   * last one before edits.
+   * is needed next to a step or a sleep, after slewing or a time service's confirmation, if it is
+   * behind an edit, or if it is the last one before edits.
    */
   private boolean isRedundant(ClockEvent previous, ClockEvent event, ClockEvent next) {
     if (event.kind() != next.kind()
@@ -350,7 +350,8 @@ final class ClockSamples {
       return previous.kind() == event.kind() && previous.sequence() == next.sequence();
     }
     if (Math.abs(previous.measureSlew(event)) >= ClockSample.ANCHOR_INTERVAL_MILLIS
-        || previous.hasSleptUntil(event)) {
+        || previous.hasSleptUntil(event)
+        || (event.machine().isSynchronized() && !previous.machine().isSynchronized())) {
       return false;
     }
     long earlierEditMillis = readLastEditMillisBetween(previous, event);
