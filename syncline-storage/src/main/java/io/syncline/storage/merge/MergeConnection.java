@@ -59,7 +59,7 @@ public final class MergeConnection implements AutoCloseable {
     return connection;
   }
 
-  TriggerMonitor getTriggerMonitor() {
+  public TriggerMonitor getTriggerMonitor() {
     return triggerFilter.getMonitor();
   }
 

@@ -1,9 +1,11 @@
 package io.syncline.storage.rebuild.load;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.pages.wal.WriteScheduler;
 import io.syncline.storage.integrity.DifferingRowScanner;
+import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.merge.MergeConnection;
 import io.syncline.storage.merge.MergeResult;
@@ -13,6 +15,7 @@ import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.schema.VersionDependentIndexes;
+import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,13 +54,17 @@ public final class MigratingLoad {
 
   /** Like {@link SnapshotLoader#mergeSnapshot}. */
   public MergeResult mergeSnapshot() {
-    return runTransaction(/* isReplacement= */ false, removed -> {}).orElseThrow();
+    return TriggerRetry.callWithRetries(
+        () -> runTransaction(/* isReplacement= */ false, removed -> {}).orElseThrow());
   }
 
   /** Like {@link SnapshotLoader#replaceWithSnapshot}. */
   public MergeResult replaceWithSnapshot(Runnable sealEdits, Consumer<Interval> removalCheck) {
     return SnapshotLoader.retryTransaction(
-        sealEdits, () -> runTransaction(/* isReplacement= */ true, removalCheck));
+        sealEdits,
+        () ->
+            TriggerRetry.callWithRetries(
+                () -> runTransaction(/* isReplacement= */ true, removalCheck)));
   }
 
   private Optional<MergeResult> runTransaction(
@@ -70,6 +77,9 @@ public final class MigratingLoad {
               () -> {
                 if (!isReplacement
                     || new Outbox(database, settings.siteId(), settings.clock()).isEmpty()) {
+                  if (isReplacement) {
+                    removeOtherPartitions(new PartitionStore(snapshot).getSubscription());
+                  }
                   migrations.run();
                   results.add(loadContents(snapshot, isReplacement, removalCheck));
                 }
@@ -90,18 +100,42 @@ public final class MigratingLoad {
     // Attached earlier, the snapshot's tables would resolve unqualified names of a migration.
     TableCopier attached = new TableCopier(database, snapshotFile);
     copier = attached;
+    MergeResult result = new MergeResult();
+    writeRows(
+        stores ->
+            result.addResult(
+                new SnapshotLoader(stores, removalCheck)
+                    .tryLoadContents(snapshot, database, attached, isReplacement)
+                    .orElseThrow()));
+    return result;
+  }
+
+  /**
+   * Precedes the migrations, which skip the blocks of the partitions outside {@code subscription}.
+   * Their rows would otherwise reach local triggers as DELETEs or placeholders of a migration.
+   */
+  private void removeOtherPartitions(Subscription subscription) {
+    if (!subscription.covers(new PartitionStore(database).getSubscription())) {
+      writeRows(
+          stores ->
+              stores
+                  .createTriggerListener()
+                  .removeOtherPartitions(stores.schema.getCatalog(), subscription));
+    }
+  }
+
+  /** Runs {@code writes} like a merge, and lists the firings of local triggers that they skip. */
+  private void writeRows(Consumer<MergeStores> writes) {
     database.executeScript("PRAGMA ignore_check_constraints = ON");
     MergeConnection connection = MergeConnection.joinTransaction(database);
-    SnapshotLoader loader =
-        new SnapshotLoader(new MergeStores(connection, settings, null), removalCheck);
-    MergeResult result = new MergeResult();
-    VersionDependentIndexes.runIgnoringMissingEntries(
-        database,
-        () ->
-            result.addResult(
-                loader.tryLoadContents(snapshot, database, attached, isReplacement).orElseThrow()));
+    MergeStores stores = new MergeStores(connection, settings, null);
+    connection
+        .getTriggerMonitor()
+        .runMonitored(
+            () ->
+                VersionDependentIndexes.runIgnoringMissingEntries(
+                    database, () -> writes.accept(stores)));
     connection.finishWrites();
     SchemaTable.reloadSchema(database);
-    return result;
   }
 }
