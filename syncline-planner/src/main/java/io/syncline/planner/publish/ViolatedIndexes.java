@@ -9,6 +9,7 @@ import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.schema.ObjectDependencies;
 import io.syncline.storage.schema.SchemaObject;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,21 +17,32 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The UNIQUE indexes of a {@link PlainScriptRun} that are plain because merges have left
- * duplicates. They are declared unique during INSERT statements and upserts, so that SQLite checks
- * the new rows, and for good once the file has resolved the duplicates. An UPDATE would also reject
- * or replace the existing duplicates, and a REPLACE that rewrites one would delete the others.
- * Those statements run unchecked, and must not add duplicates.
+ * duplicates. They are declared unique during the INSERT statements and upserts that need them to
+ * check new rows, and for good once the file has resolved the duplicates. A query on a unique index
+ * stops at the first duplicate, so no other one is declared unique. An UPDATE would also reject or
+ * replace the existing duplicates, and a REPLACE that rewrites one would delete the others. Those
+ * statements run unchecked, and must not add duplicates.
  */
 final class ViolatedIndexes {
   private final Database database;
   private final Consumer<Runnable> schemaEditor;
   private final List<String> indexNames = new ArrayList<>();
-  private boolean isUnique;
+
+  /** Those of {@link #indexNames} that are declared unique. */
+  private final List<String> uniqueNames = new ArrayList<>();
+
+  /** Present during a sequence of INSERT statements, which cannot change the schema. */
+  private @Nullable ObjectDependencies dependencies;
+
+  /** Valid with {@link #dependencies}, also while {@link ConflictClauses} has renamed an index. */
+  private final Map<String, String> tableNamesByIndex = new HashMap<>();
 
   /** The results of {@link #countDuplicates} before the unchecked statements, by index name. */
   private final Map<String, Long> duplicateCounts = new LinkedHashMap<>();
@@ -54,11 +66,10 @@ final class ViolatedIndexes {
 
   /** Call before {@code statement} runs. */
   void prepareStatement(SqlStatement statement) {
-    if (isUnique && !isInsert(statement)) {
-      isUnique = false;
-      declareIndexes(indexNames, false);
-    }
-    if (!isUnique) {
+    if (dependencies == null || !isInsert(statement)) {
+      dependencies = null;
+      tableNamesByIndex.clear();
+      setUniqueNames(List.of());
       // The previous statement may have dropped an index whose name this one reuses.
       indexNames.removeIf(name -> SchemaObject.find(database, "index", name).isEmpty());
       knownDuplicates.keySet().retainAll(indexNames);
@@ -66,17 +77,41 @@ final class ViolatedIndexes {
       indexNames.removeAll(resolvedNames);
       resolvedNames.forEach(duplicateCounts::remove);
       declareIndexes(resolvedNames, true);
-      if (isInsert(statement)) {
-        isUnique = true;
-        declareIndexes(indexNames, true);
-      }
+    }
+    if (isInsert(statement) && !indexNames.isEmpty()) {
+      setUniqueNames(listCheckedIndexNames(statement));
     }
 
     if (statement.getKind().isDefinition() || statement.containsSequence("DELETE", "FROM")) {
       checkDuplicateCounts();
-    } else if (!isUnique && canRewriteRows(statement)) {
+    } else if (!isInsert(statement) && canRewriteRows(statement)) {
       indexNames.forEach(name -> duplicateCounts.computeIfAbsent(name, this::countDuplicates));
     }
+  }
+
+  /** Returns the indexes of the tables that {@code insert} can write, also through triggers. */
+  private List<String> listCheckedIndexNames(SqlStatement insert) {
+    if (dependencies == null) {
+      dependencies = new ObjectDependencies(SchemaObject.readApplicationObjects(database));
+    }
+    Set<String> writtenNames = dependencies.findWrittenNames(insert);
+    return indexNames.stream()
+        .filter(
+            name ->
+                writtenNames.contains(tableNamesByIndex.computeIfAbsent(name, this::readTableName)))
+        .toList();
+  }
+
+  private String readTableName(String indexName) {
+    return SqlText.foldCase(
+        SchemaObject.find(database, "index", indexName).orElseThrow().tableName());
+  }
+
+  private void setUniqueNames(List<String> names) {
+    declareIndexes(uniqueNames.stream().filter(name -> !names.contains(name)).toList(), false);
+    declareIndexes(names.stream().filter(name -> !uniqueNames.contains(name)).toList(), true);
+    uniqueNames.clear();
+    uniqueNames.addAll(names);
   }
 
   private void declareIndexes(List<String> names, boolean areUnique) {

@@ -110,6 +110,26 @@ class FailedRunTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO copy SELECT id, price FROM part WHERE code = 'seal'",
+        UPSERT_SQL
+            + "; INSERT INTO copy SELECT id, price FROM part WHERE code = 'seal';"
+            + UPSERT_SQL,
+        "INSERT OR IGNORE INTO copy SELECT part.id, price FROM (SELECT 'seal' AS name) JOIN part ON code = name",
+        "CREATE VIEW seal AS SELECT * FROM part WHERE code = 'seal'; INSERT INTO copy SELECT id, price FROM seal"
+      })
+  void insertReadsEveryMergedDuplicate(String sql) {
+    fleet.editRows(laptop, "INSERT INTO part VALUES (10, 'seal', 3)");
+    fleet.editRows(fleet.getReplicas().get(2), "INSERT INTO part VALUES (11, 'seal', 4)");
+    fleet.syncAll();
+    fleet.editRows(laptop, "UPDATE part SET price = 5 WHERE id = 11");
+    fleet.publishMigration("CREATE TABLE copy(id INTEGER PRIMARY KEY, price INT);" + sql);
+    fleet.syncAll();
+    fleet.assertRows("SELECT * FROM copy", "10|3", "11|5");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "ON DELETE RESTRICT, ON",
     "DEFERRABLE INITIALLY DEFERRED, ON",

@@ -1,0 +1,15 @@
+# A migration's INSERT read only one of two merged duplicates
+
+**Found by** an independent, model-run test of the upgrade from 0.4.0.
+
+**Symptom.** `INSERT INTO stock SELECT ... JOIN part ON part.code = shelf.code` copied one of two parts with that UNIQUE code, and nothing was listed. Release 0.4.0 does the same.
+
+**Cause.** `ViolatedIndexes` declared every violated index UNIQUE during each INSERT. SQLite ends an equality lookup on such an index at the first match.
+
+**Fix.** It declares only the indexes of the tables that the statement or its triggers can write.
+
+**Cost.** A file of 0.4.0 that lost a row in this way gives another result when it runs again; see [upg62](upg62-previous-result-ends-corrections.md).
+
+**What remains.** A statement that writes the table that it reads needs the index both ways (upg60). These options were considered, and none was implemented. With a plain index, `OR IGNORE` and upserts do not work. A partial index that the planner cannot use matches no conflict target, and makes `NOT EXISTS` quadratic. Storing the SELECT's rows first would work, but must keep their types and the identities from which `RepeatableSql` derives keys.
+
+**Tests.** `tests/system/migrations/migration_reads_one_merged_duplicate.py`, `FailedRunTest.insertReadsEveryMergedDuplicate`. The open part: `tests/system/migrations/insert_reads_one_duplicate_of_own_table.py`.
