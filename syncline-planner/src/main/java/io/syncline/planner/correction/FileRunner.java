@@ -21,6 +21,7 @@ import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,7 +100,7 @@ final class FileRunner {
       Map<Integer, Map<Long, Long>> renaming;
       try (Database result = Database.open(resultFile, clock)) {
         if (mode != Mode.IGNORE_CONFLICTS) {
-          checkResult(database, result, mode == Mode.BASELINE);
+          checkResult(shadow, result, mode == Mode.BASELINE);
           checkOrphans(shadow, result, execution.checkedTables, mode == Mode.BASELINE);
         }
         renaming =
@@ -203,22 +204,33 @@ final class FileRunner {
    * A row can have outgrown one edit before the migration, and release 0.4.0 has sent corrections
    * with invalid rows. So a result may have as many of each as its baseline.
    */
-  private void checkResult(Database shadow, Database result, boolean isBaseline) {
-    Set<String> partitionNames = Set.copyOf(new PartitionStore(replica.getDatabase()).listNames());
-    InvalidRows invalidRows = new InvalidRows(result);
+  private void checkResult(Replica shadowReplica, Database result, boolean isBaseline) {
+    Database shadow = shadowReplica.getDatabase();
+    Set<String> partitionNames =
+        new HashSet<>(new PartitionStore(replica.getDatabase()).listNames());
+    InvalidRows invalidRows = findInvalidRows(result, partitionNames);
+    boolean canRise =
+        isBaseline
+            && new LateEditQueue(shadow).findGeneration(migration.getVersion()).orElse(0L) > 0;
+    if (isBaseline && !canRise && invalidRows.getCount() > 0) {
+      // Such a correction of an earlier file has put its row into this file's input.
+      partitionNames.addAll(
+          PartitionStore.readUsedNames(shadow, shadowReplica.getSchema().getCatalog()));
+      canRise = findInvalidRows(result, partitionNames).getCount() == 0;
+    }
+    checkCount(shadow, INVALID_ROW_COUNT_NAME, invalidRows, canRise);
     InvalidRows oversizedRows = new InvalidRows(result);
-    script
-        .writtenTables()
-        .forEach(
-            table -> {
-              invalidRows.addInvalidKeys(table);
-              invalidRows.addUnknownPartitions(table, partitionNames);
-              oversizedRows.addOversizedRows(table);
-            });
-    boolean isCorrected =
-        new LateEditQueue(shadow).findGeneration(migration.getVersion()).orElse(0L) > 0;
-    checkCount(shadow, INVALID_ROW_COUNT_NAME, invalidRows, isBaseline && isCorrected);
+    script.writtenTables().forEach(oversizedRows::addOversizedRows);
     checkCount(shadow, OVERSIZED_ROW_COUNT_NAME, oversizedRows, isBaseline);
+  }
+
+  private InvalidRows findInvalidRows(Database result, Set<String> partitionNames) {
+    InvalidRows rows = new InvalidRows(result);
+    for (Table table : script.writtenTables()) {
+      rows.addInvalidKeys(table);
+      rows.addUnknownPartitions(table, partitionNames);
+    }
+    return rows;
   }
 
   /** A merge can leave orphans, but in plain SQLite a file that causes one fails. */
