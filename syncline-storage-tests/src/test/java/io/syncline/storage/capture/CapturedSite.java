@@ -11,6 +11,7 @@ import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.Statement;
 import io.syncline.planner.plan.MigrationPlanner;
+import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.migration.ReplicaSchema;
@@ -43,6 +44,7 @@ final class CapturedSite implements AutoCloseable {
     Conflicts.createTables(database);
     Metadata.createTables(database);
     QuarantinedBatchStore.createTables(database);
+    PendingUpdates.createTables(database);
     ReplicaSchema.createTables(database);
     outbox = new Outbox(database, SITE_ID, clock);
     schema = new ReplicaSchema(database, SITE_ID, clock);
