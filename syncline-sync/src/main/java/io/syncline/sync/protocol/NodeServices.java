@@ -197,17 +197,13 @@ public final class NodeServices {
           }
           SiteWarnings.listWarnings(getSite(), opened).stream()
               .findFirst()
-<<<<<<< ours
               .or(() -> opened.findCorrectionWait().map(CorrectionWaitStore.Wait::describeWait))
-              .ifPresent(status::setWarning);
-=======
               .ifPresent(
                   warning ->
                       status
                           .setWarning(warning)
                           .setHasFileWarning(
                               !SiteWarnings.listFileWarnings(getSite(), opened).isEmpty()));
->>>>>>> theirs
           return status.build();
         });
   }
