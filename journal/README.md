@@ -29,6 +29,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Seal speed](seal-speed.md) | How are edits sealed outside the write lock? |
 | [JDBC driver](jdbc-driver.md) | Subclass or wrap sqlite-jdbc, and when to begin a transaction? |
 | [Keeping the write lock](keeping-the-write-lock.md) | How does a commit survive the closing of a descriptor? |
+| [Client bugs that remain](client-limits.md) | Which have no fix, and which only lack one? |
 | [WAL bugs of older clients](old-clients-wal-bugs.md) | Can sync trigger them? |
 | [Step pairing](step-pairing.md) | Which clock step corrects an error, and which starts one? |
 

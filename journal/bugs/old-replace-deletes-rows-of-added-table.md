@@ -9,6 +9,6 @@
 **Fix.** `migrate` refuses the pragma if a foreign key that is newer than the named version has a destructive action on an older table.
 Restoring the rows was rejected: every DELETE of such a table would have to record its whole row.
 
-**Cost.** Such a file needs a foreign key without the action, or no pragma. A file that 0.4.0 published keeps its action.
+**Cost.** Such a file needs a foreign key without the action, or no pragma.
 
 **Tests.** `OldApplicationTest.refusesPragmaForForeignKeyActionThatOldApplicationRuns`; `old_replace_deletes_rows_of_added_table.py`.

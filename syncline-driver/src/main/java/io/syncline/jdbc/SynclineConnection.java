@@ -10,6 +10,7 @@ import io.syncline.pages.sqlite.LockWaitLimit;
 import io.syncline.pages.sqlite.SqlClock;
 import io.syncline.storage.sqlite.PartitionStore;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -62,6 +63,7 @@ final class SynclineConnection extends JDBC4Connection {
   private long schemaGeneration;
 
   private String schemaCookie = "";
+  private @Nullable SynclineMetaData metaData;
 
   /** The driver's own queries by their SQL. */
   private final Map<String, JDBC4PreparedStatement> internalQueries = new HashMap<>();
@@ -350,6 +352,15 @@ final class SynclineConnection extends JDBC4Connection {
     return insert.isPresent()
         ? insert.get()
         : new SynclinePreparedStatement(this, statement, KeySource.selectSource(this, statement));
+  }
+
+  @Override
+  public DatabaseMetaData getMetaData() throws SQLException {
+    checkOpen();
+    if (metaData == null) {
+      metaData = new SynclineMetaData(this);
+    }
+    return metaData;
   }
 
   @Override

@@ -6,9 +6,9 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
-import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.schema.AddedForeignKey;
 import io.syncline.storage.schema.Diagnostics;
 import java.util.List;
 
@@ -70,36 +70,18 @@ final class CompatibilityRules {
     if (version == 0) {
       return;
     }
-    for (Table child : catalog.getLiveTables()) {
-      schema.forEachRow(
-          """
-          SELECT "table", "from", iif(on_delete IN ('NO ACTION', 'RESTRICT'), 'ON UPDATE ' || on_update, 'ON DELETE ' || on_delete) AS action
-          FROM pragma_foreign_key_list(?)
-          WHERE seq = 0 AND action NOT IN ('ON UPDATE NO ACTION', 'ON UPDATE RESTRICT', 'ON UPDATE CASCADE')""",
-          row -> {
-            String parentName = row.getString(0);
-            String columnName = row.getString(1);
-            int addedVersion =
-                child.getLiveColumns().stream()
-                    .filter(column -> SqlText.isSameName(column.name(), columnName))
-                    .mapToInt(Column::addedVersion)
-                    .reduce(child.getCreatedVersion(), Math::max);
-            if (addedVersion > version
-                && catalog
-                    .findLiveTable(parentName)
-                    .filter(parent -> parent.getCreatedVersion() <= version)
-                    .isPresent()) {
-              diagnostics.addObstacle(
-                  Text.format(
-                      "the foreign key %s.%s has %s, so a REPLACE or key change in %s by the application of version %d would destroy values that it does not know",
-                      child.getName(), columnName, row.getString(2), parentName, version),
-                  addedVersion == catalog.getVersion()
-                      ? "declare the foreign key without that action, or remove the pragma"
-                      : Text.format(
-                          "name version %d or later, or remove the pragma", addedVersion));
-            }
-          },
-          child.getName());
+    for (AddedForeignKey key : AddedForeignKey.listDestructive(schema, catalog, version)) {
+      diagnostics.addObstacle(
+          Text.format(
+              "the foreign key %s.%s has %s, so a REPLACE or key change in %s by the application of version %d would destroy values that it does not know",
+              key.child().getName(),
+              key.firstColumnName(),
+              key.action(),
+              key.parent().getName(),
+              version),
+          key.addedVersion() == catalog.getVersion()
+              ? "declare the foreign key without that action, or remove the pragma"
+              : Text.format("name version %d or later, or remove the pragma", key.addedVersion()));
     }
   }
 

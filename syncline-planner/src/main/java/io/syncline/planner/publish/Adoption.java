@@ -258,6 +258,15 @@ public final class Adoption {
               || object.name().startsWith("sqlite_")
               || shadowTables.contains(object.name())
               || failedTables.stream().anyMatch(object::belongsTo);
+      if (isSkipped
+          && object.isTable()
+          && object.isLocal()
+          && !shadowTables.contains(object.name())) {
+        diagnostics.addWarning(
+            Text.format(
+                "Only headquarters has the local table %s. To give it to every site, drop it and create it in a migration.",
+                object.name()));
+      }
       if (!isSkipped
           && !draft.applyStatement(MigrationScript.Entry.of(object.parseSql()))
           && object.isTable()) {

@@ -7,6 +7,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
+import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.TableDefinition;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
@@ -53,6 +54,29 @@ final class MergedViolations {
   }
 
   /**
+   * Runs the {@code execution} of an ADD COLUMN with a CHECK, which verifies all CHECKs of its
+   * table. It may leave only the violations that the table had.
+   */
+  void addCheckedColumn(MigrationScript.Entry entry, Runnable execution) {
+    String name = entry.parsed().getObjectName();
+    Set<String> mergedValues =
+        Set.copyOf(
+            SchemaObject.find(database, "table", name)
+                .filter(table -> table.parseSql().getKind() == StatementKind.CREATE_TABLE)
+                .map(this::describeCheckViolations)
+                .orElse(List.of()));
+    if (mergedValues.isEmpty() || database.queryLong("PRAGMA ignore_check_constraints") != 0) {
+      execution.run();
+      return;
+    }
+    database.executeScript("PRAGMA ignore_check_constraints = ON");
+    execution.run();
+    database.executeScript("PRAGMA ignore_check_constraints = OFF");
+    SchemaObject table = SchemaObject.find(database, "table", name).orElseThrow();
+    checkViolations(entry, table, describeCheckViolations(table), mergedValues);
+  }
+
+  /**
    * Repeats the {@code execution} of an INSERT into an empty table without these constraints.
    * Throws {@code failure} for any other statement, and if the table gets a violation that the
    * source lacks.
@@ -70,12 +94,7 @@ final class MergedViolations {
     if (database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.name())) != 0) {
       throw failure;
     }
-    Set<String> mergedValues = new HashSet<>();
-    for (Violation violation :
-        new Violations(source.getDatabase(), source.getCatalog())
-            .listViolations(Integer.MAX_VALUE)) {
-      mergedValues.add(describeValues(violation.kind(), violation.values()));
-    }
+    Set<String> mergedValues = describeMergedViolations();
     if (mergedValues.isEmpty()) {
       throw failure;
     }
@@ -97,6 +116,24 @@ final class MergedViolations {
             .forEach(values -> copiedValues.add(describeValues(Violation.Kind.UNIQUE, values)));
       }
     }
+    checkViolations(entry, table, copiedValues, mergedValues);
+  }
+
+  private Set<String> describeMergedViolations() {
+    Set<String> mergedValues = new HashSet<>();
+    for (Violation violation :
+        new Violations(source.getDatabase(), source.getCatalog())
+            .listViolations(Integer.MAX_VALUE)) {
+      mergedValues.add(describeValues(violation.kind(), violation.values()));
+    }
+    return mergedValues;
+  }
+
+  private static void checkViolations(
+      MigrationScript.Entry entry,
+      SchemaObject table,
+      List<String> copiedValues,
+      Set<String> mergedValues) {
     if (!mergedValues.containsAll(copiedValues)) {
       copiedValues.removeAll(mergedValues);
       throw new SynclineException(

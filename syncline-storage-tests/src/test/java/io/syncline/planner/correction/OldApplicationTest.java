@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pinned site applies the migrations that declare {@code syncline_compatible_from}. */
@@ -228,6 +229,41 @@ class OldApplicationTest {
     assertThatThrownBy(() -> fleet.publishMigration(PRAGMA))
         .hasMessageContaining("name version 2 or later");
     fleet.publishMigration("PRAGMA syncline_compatible_from = 2");
+  }
+
+  /** Release 0.4.0 published such files with the pragma, so the test sets the version itself. */
+  @ParameterizedTest
+  @CsvSource({"CASCADE, OFF", "CASCADE, ON", "SET NULL, OFF", "SET NULL, ON", "SET DEFAULT, OFF"})
+  void replaceRunsNoAddedForeignKeyAction(String action, String recursesTriggers) {
+    laptop.getSchema().clearPin();
+    fleet.publishMigration(
+        "CREATE TABLE signature(id INTEGER PRIMARY KEY, job_id REFERENCES job ON DELETE "
+            + action
+            + ")");
+    fleet.syncAll();
+    fleet.editRows(
+        laptop,
+        "INSERT INTO job VALUES (1, 'new', 'a'), (2, 'new', 'b'); INSERT INTO signature VALUES (1, 1), (2, 2)");
+    new OldApplication(laptop.getDatabase()).setVersion(1, laptop.getSchema().getCatalog());
+    fleet.publishMigration("ALTER TABLE signature ADD note");
+    fleet.syncAll();
+    try (Database client =
+        Database.open(laptop.getDatabase().getFile(), laptop.getSchema().getClock())) {
+      client.executeScript(
+          "PRAGMA foreign_keys = ON; PRAGMA recursive_triggers = " + recursesTriggers);
+      client.executeScript(
+          "REPLACE INTO job VALUES (1, 'done', 'a'); INSERT INTO job(code) VALUES ('c')");
+      assertThatThrownBy(() -> client.executeScript("REPLACE INTO job VALUES (3, 'done', 'a')"))
+          .hasMessageContaining("FOREIGN KEY");
+      client.executeScript(
+          "INSERT OR IGNORE INTO job VALUES (2, 'done', 'b'); DELETE FROM job WHERE id = 2");
+    }
+    laptop.sealEdits();
+    fleet.syncAll();
+
+    assertThat(laptop.getSchema().findDrift()).isEmpty();
+    fleet.assertRows("SELECT id, job_id FROM signature WHERE job_id NOTNULL", "1|1");
+    fleet.assertRows("SELECT id, state FROM job WHERE id < 9", "1|'done'");
   }
 
   @Test

@@ -41,6 +41,7 @@ public final class Capture {
     new UniqueEnforcement(database).activateIndexes(catalog);
     ViolationQuery.storeQuery(database, catalog);
     addObjects(database, catalog.getLiveTables(), siteId);
+    ReplaceActionGuards.installGuards(database, catalog);
     KeyCounters.resetExhaustedCounters(database, () -> catalog);
   }
 

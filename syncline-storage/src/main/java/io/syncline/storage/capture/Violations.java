@@ -16,6 +16,8 @@ import io.syncline.pages.sqlite.Statement;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.inspect.Violation;
 import io.syncline.storage.inspect.Violation.Kind;
+import io.syncline.storage.schema.ReferenceRules;
+import io.syncline.storage.schema.TableInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -273,10 +275,11 @@ public final class Violations {
     List<Query> queries = new ArrayList<>(createReplicatedQueries());
     // A merge runs no ON DELETE action, so it can also leave rows of the site's own tables behind.
     for (String name : listLocalChildTables()) {
+      // The key can have a collation that only the application defines.
       List<String> key =
           database.queryList(
               "SELECT name FROM pragma_table_info(?) WHERE pk ORDER BY pk",
-              row -> "t." + quoteIdentifier(row.getString(0)),
+              row -> "t." + quoteIdentifier(row.getString(0)) + " COLLATE BINARY",
               name);
       queries.addAll(createForeignKeyQueries(name, key.isEmpty() ? List.of("t._rowid_") : key));
     }
@@ -290,6 +293,12 @@ public final class Violations {
             row -> row.getString(0))
         .stream()
         .filter(name -> catalog.findLiveTable(name).isEmpty())
+        // Such a collation in the key of a WITHOUT ROWID table prevents even a scan.
+        .filter(
+            name ->
+                ReferenceRules.findCompileError(
+                        database, "SELECT 1 FROM " + TableInfo.formatTableScan(database, name))
+                    .isEmpty())
         .toList();
   }
 

@@ -5,6 +5,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.capture.DisplacedRowRecord;
 import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.capture.ReplaceActionGuards;
 import io.syncline.storage.localtrigger.TriggerFilter;
 import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.outbox.OutboxEditor;
@@ -51,6 +52,7 @@ public final class OldApplication {
     if (version != getVersion()) {
       restoreColumns(catalog);
       metadata.setValue(VERSION_NAME, version);
+      ReplaceActionGuards.installGuards(database, catalog);
       markChecked();
     }
   }

@@ -7,6 +7,7 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.storage.capture.Capture;
+import io.syncline.storage.capture.ReplaceActionGuards;
 import io.syncline.storage.capture.UniqueEnforcement;
 import io.syncline.storage.capture.ViolationQuery;
 import io.syncline.storage.schema.SchemaBaseline;
@@ -86,6 +87,7 @@ final class SuspendedCapture {
           restoreObjects(keptObjects);
           triggerEdit.run();
         });
+    ReplaceActionGuards.installGuards(database, nextCatalog);
   }
 
   /** Also moves the application's triggers, because row order decides the firing order. */
