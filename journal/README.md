@@ -134,7 +134,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Certain lists](certain-lists-and-dropped-inputs.md) | What counts as lost work, and who keeps the values of a dropped column? |
 | [Erasure at the sender](erasure-at-the-sender.md) | How does a joining site receive no dropped value, and who lists a late one? |
 | [Value-dependent indexes](value-dependent-indexes.md) | What happens to an index on a value that SQLite versions read differently? |
-| [Real numbers in a full-text index](full-text-rounding.md) | How can two SQLite versions remove each other's tokens? |
+| [Version-dependent local indexes](full-text-rounding.md) | Why does sync not rewrite them? |
 | [Package structure](package-structure.md) | How were the packages split? |
 
 ## Tests and measurements

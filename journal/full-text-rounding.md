@@ -1,28 +1,39 @@
-# Real numbers in a full-text index
+# Version-dependent local indexes: a failed attempt
 
 **Problem.** FTS3, FTS4 and FTS5 remove a row by tokenizing its values again. SQLite prints a real number with 15 digits before 3.52,
-and with up to 17 since. Sync and a client therefore removed other tokens than the other had inserted.
+and with up to 17 since. Sync and a client therefore remove other tokens than the other inserted (client12). An expression index of a local table has the same fault (client13).
 
-**Invariant.** Every value that reaches the tokenizer has the same text in all versions.
+## What was built, and removed
 
-| Option | Result |
+Sync rewrote the triggers of such a table to round each real number to 13 digits with exact arithmetic. It read external content through a view that rounded alike,
+and rebuilt the index. It also masked every non-unique index of a trigger's local table that some value could make version-dependent.
+
+Both scripts passed, and 40,000 random values had equal text in 3.40 and 3.54. Three guesses were wrong on the way:
+
+- 3.54 does not always print the shortest text: 9.93867962e-10 becomes 9.938679619999999e-10. Only 0.001 to 8e9 could stay real numbers.
+- Changing a definition while FTS5 buffers tokens fails the next write. A savepoint flushes them.
+- The view must exist while a transform fires triggers, but not during `ALTER TABLE`, nor in the copy on which `migrate` runs a file.
+
+An independent, model-run test then found seven regressions, all of which need only one SQLite version. Their scripts are in `tests/system/local_objects/`.
+
+| Script | Fault |
 |---|---|
-| Sync prints 15 digits | Not built. It moves the bug to clients of 3.52 and later, and sync cannot know which client will open a site |
-| Refuse the index | Not built. A plain client can create it at any time, and published ones exist |
-| Declare the column `UNINDEXED` | Not built. Searches would silently miss rows |
-| Record the indexed text of each row | Not built. A client's `'rebuild'` makes the record wrong |
-| `printf('%!.15g')` in the triggers | Not built. The versions round a near tie differently |
-| Round to 13 digits with exact arithmetic, and keep the result a real number | Failed. The guess was that 3.54 prints the shortest text, but it prints 9.93867962e-10 as 9.938679619999999e-10 |
-| The same, with text outside 0.001 to 8e9 | Chosen. 40,000 random values have equal text in 3.40 and 3.54 |
+| `rounding_indexes_excluded_rows.py` | The rebuild indexed rows that the triggers' WHEN excludes, which corrupted the index |
+| `rounded_trigger_locks_out_old_client.py` | The nested SQL overflowed the parser of 3.40, which then could not read the file |
+| `masked_local_index_blocks_saves.py` | Each firing scanned the local table under the write lock: 26.0 s instead of 1.3 s |
+| `recreated_full_text_trigger_corrupts.py` | An application that creates its triggers again deleted unrounded tokens |
+| `full_text_trigger_misses_rounded_row.py` | A trigger's `WHERE price = old.price` missed the rounded value |
+| `full_text_table_gains_rowid_column.py` | FTS4 took the view's `rowid` for a column |
+| `rounding_view_blocks_local_rebuild.py` | The view failed a client's `ALTER TABLE` |
 
-`FullTextValues` wraps what triggers write to the column. External content is read through a view that rounds alike, so `'rebuild'`
-and a plain DELETE agree with the triggers. Each `ALTER TABLE` of a migration runs without the view, which would block `DROP COLUMN`.
-The first version removed it for all steps, so a transform's triggers deleted unrounded tokens. It also left the view out of the copy on which `migrate` runs a file, which now has the declared index.
+The cause is common: the application owns these objects, and can write or redefine them without the rounding. That was worse than the bug, so the change was undone.
 
-The first version changed the definitions while FTS5 still buffered a migration's tokens, and the next write failed with "constraint failed". A savepoint now flushes them.
+## Options that were not built
 
-**Cost.** A query of the full-text table's own column returns the rounded number. The index is rebuilt under the write lock when it gets the
-rounding, and after each migration that names it. A client that fills it with `INSERT … SELECT` bypasses the rounding, which is new for sites with only one SQLite version.
-
-**What remains** (client50). A contentless table cannot be rebuilt, so its existing tokens could not be rounded. Nor is a view as content, a real number
-in an INTEGER column, or one that a trigger concatenates. Values of 9e18 and more are printed by `printf`, so a near tie can differ.
+| Option | Obstacle |
+|---|---|
+| Sync prints 15 digits | It moves the bug to clients of 3.52 and later, and sync cannot know which client will open a site |
+| Declare the column `UNINDEXED` | Searches would silently miss rows |
+| Record the indexed text of each row | A client's `'rebuild'` makes the record wrong |
+| Refuse such objects in `migrate` | It covers new published ones only, and they work for applications that use only the driver |
+| Mask a local index only once it has a dependent value | Left to try. It needs a monitor of local tables, and a masked UNIQUE index would enforce nothing |

@@ -1,4 +1,4 @@
-# A full-text index over a REAL column became corrupt for an older client (client12)
+# A full-text index over a REAL column becomes corrupt for an older client (client12, given up)
 
 **Found by** an independent, model-run test of the clients.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The index stores the tokens of the value's text. The bundled SQLite prints 17 digits and clients before 3.52 print 15, so the client's trigger deleted other tokens than sync had inserted.
 
-**Fix.** The triggers and the content of the index [round real numbers](../full-text-rounding.md). That entry has the rejected options, the cost and what remains.
+**Fix.** None. One was [built and undone](../full-text-rounding.md).
 
-**Tests.** `full_text_real_column_corrupts.py`; `FullTextRoundingTest`, which generates values for five kinds of index.
+**Tests.** `full_text_real_column_corrupts.py`, an expected failure.

@@ -2,18 +2,14 @@ package io.syncline.storage.migration;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
-import io.syncline.core.migration.MigrationStep;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.ValidationError;
-import io.syncline.core.sql.SqlText;
-import io.syncline.core.sql.Tokenizer;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.migration.step.StepRunner;
 import io.syncline.storage.outbox.Outbox;
-import io.syncline.storage.schema.FullTextRounding;
 import io.syncline.storage.schema.MaskedIndexes;
 import io.syncline.storage.schema.ReferenceRules;
 import io.syncline.storage.schema.SchemaBaseline;
@@ -93,7 +89,6 @@ public final class MigrationRunner {
     changeSchema(
         previous,
         catalog,
-        remaining.stream().flatMap(migration -> migration.getSteps().stream()).toList(),
         () -> {
           Catalog current = isAlreadyInstalled ? migrations.get(0).getCatalog() : previous;
           for (Migration migration : remaining) {
@@ -120,15 +115,13 @@ public final class MigrationRunner {
   public void runTrailingSteps(Migration migration) {
     if (!migration.getTrailingSteps().isEmpty()) {
       Catalog catalog = migration.getCatalog();
-      changeSchema(
+      runWithoutCapture(
           catalog,
           catalog,
-          migration.getTrailingSteps(),
           () ->
               migration
                   .getTrailingSteps()
-                  .forEach(step -> StepRunner.executeSql(database, step.sql())),
-          () -> {});
+                  .forEach(step -> StepRunner.executeSql(database, step.sql())));
       SchemaTable.reloadSchema(database);
       checkLocalTriggers(catalog);
     }
@@ -143,29 +136,19 @@ public final class MigrationRunner {
                 "SELECT max(octet_length(sql)) FROM sqlite_schema WHERE name GLOB '_syncline_*schema*'"));
   }
 
-  /**
-   * Runs {@code work}, whose {@code steps} turn the schema of {@code previous} into {@code
-   * catalog}.
-   */
+  /** Runs {@code work}, which turns the schema of {@code previous} into that of {@code catalog}. */
+  public void runWithoutCapture(Catalog previous, Catalog catalog, Runnable work) {
+    changeSchema(previous, catalog, work, () -> {});
+  }
+
   private void changeSchema(
-      Catalog previous,
-      Catalog catalog,
-      List<MigrationStep> steps,
-      Runnable work,
-      Runnable afterCapture) {
+      Catalog previous, Catalog catalog, Runnable work, Runnable afterCapture) {
     baseline.recordChange(
         () -> {
           SuspendedCapture capture = new SuspendedCapture(database, previous);
           // Merged rows may violate a CHECK, and even ADD COLUMN verifies all of them.
           database.executeScript("PRAGMA ignore_check_constraints = ON");
-          FullTextRounding.runSteps(
-              database,
-              catalog,
-              name ->
-                  steps.stream()
-                      .flatMap(step -> Tokenizer.tokenize(step.sql()).stream())
-                      .anyMatch(token -> SqlText.isSameName(token.getName(), name)),
-              () -> MaskedIndexes.runMaskingDependent(database, previous, catalog, work));
+          MaskedIndexes.runMaskingDependent(database, previous, catalog, work);
           capture.resumeCapture(catalog, siteId);
           afterCapture.run();
         });
@@ -185,7 +168,6 @@ public final class MigrationRunner {
 
   public void installCapture(Catalog catalog) {
     MaskedIndexes.maskVersionDependent(database, catalog);
-    FullTextRounding.applyRounding(database, catalog);
     Capture.installTriggers(database, catalog, siteId);
   }
 

@@ -7,7 +7,6 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.capture.Capture;
-import io.syncline.storage.schema.FullTextRounding;
 import io.syncline.storage.schema.LocalObjectRules;
 import io.syncline.storage.schema.MaskedIndexes;
 import io.syncline.storage.schema.SchemaBaseline;
@@ -70,9 +69,7 @@ public final class SchemaInspection {
               drift.add(obstacle);
             });
     hasVersionDependentIndex =
-        drift.isEmpty()
-            && (!MaskedIndexes.listVersionDependent(database, catalog).isEmpty()
-                || !FullTextRounding.isCurrent(database, catalog));
+        drift.isEmpty() && !MaskedIndexes.listVersionDependent(database, catalog).isEmpty();
   }
 
   boolean hasVersionDependentIndex() {

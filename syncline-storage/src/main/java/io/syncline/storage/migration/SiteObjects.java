@@ -223,9 +223,13 @@ final class SiteObjects {
   private void renameContentTable(String oldName, String newName) {
     for (SchemaObject index : listOwnObjects()) {
       index
-          .findContentTableName()
-          .filter(name -> isSameName(name, oldName))
-          .map(name -> index.withContentName(newName).sql())
+          .findContentToken()
+          .filter(token -> isSameName(token.getName(), oldName))
+          .map(
+              token ->
+                  index.sql().substring(0, token.start())
+                      + SqlText.quoteString(newName)
+                      + index.sql().substring(token.getEnd()))
           .ifPresent(
               sql ->
                   SchemaTable.editRows(

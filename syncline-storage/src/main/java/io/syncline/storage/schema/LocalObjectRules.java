@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Finds local_* objects that would make a merge fail or give one site different rows. */
 public final class LocalObjectRules {
@@ -45,16 +44,6 @@ public final class LocalObjectRules {
       }
     }
     return obstacles;
-  }
-
-  /** Returns the case-folded names of the tables that the local triggers of a merge can write. */
-  static Set<String> findTablesWrittenBySync(List<SchemaObject> objects, Catalog catalog) {
-    ObjectDependencies dependencies = new ObjectDependencies(objects);
-    return objects.stream()
-        .filter(object -> object.isTrigger() && object.isLocal())
-        .filter(trigger -> catalog.findLiveTable(trigger.tableName()).isPresent())
-        .flatMap(trigger -> dependencies.findWrittenNames(trigger.parseSql()).stream())
-        .collect(Collectors.toSet());
   }
 
   private static String findProblem(

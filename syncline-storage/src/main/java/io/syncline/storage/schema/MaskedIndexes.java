@@ -49,12 +49,10 @@ public final class MaskedIndexes {
         && EXPRESSION_ERROR.matcher(Diagnostics.describeError(storageError)).find();
   }
 
-  /** Returns the indexes that sync writes and that evaluate a version-dependent expression. */
+  /** Returns the indexes of replicated tables that evaluate a version-dependent expression. */
   public static List<SchemaObject> listVersionDependent(Database database, Catalog catalog) {
-    return Stream.concat(
-            streamIndexes(database, catalog.getLiveTables())
-                .filter(index -> !isMasked(index) && canAddMask(database, index, false)),
-            streamLocalDependent(database, catalog))
+    return streamIndexes(database, catalog.getLiveTables())
+        .filter(index -> !isMasked(index) && canAddMask(database, index, false))
         .toList();
   }
 
@@ -63,28 +61,7 @@ public final class MaskedIndexes {
    * entries.
    */
   public static void maskVersionDependent(Database database, Catalog catalog) {
-    listVersionDependent(database, catalog)
-        .forEach(
-            index ->
-                rebuildMasked(database, index, catalog.findLiveTable(index.tableName()).isEmpty()));
-  }
-
-  /**
-   * No monitor watches the values of a local table, so an index that any value can make
-   * version-dependent counts. A UNIQUE one does not: with a mask, it would enforce nothing.
-   */
-  private static Stream<SchemaObject> streamLocalDependent(Database database, Catalog catalog) {
-    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
-    Set<String> tableNames = LocalObjectRules.findTablesWrittenBySync(objects, catalog);
-    return objects.stream()
-        .filter(object -> object.isIndex() && tableNames.contains(foldCase(object.tableName())))
-        .filter(index -> catalog.findLiveTable(index.tableName()).isEmpty())
-        .filter(index -> !isMasked(index) && !index.sql().startsWith("CREATE UNIQUE"))
-        .filter(
-            index ->
-                canAddMask(database, index, false)
-                    || (canAddMask(database, index, true)
-                        && !listRowConditions(database, index).isEmpty()));
+    listVersionDependent(database, catalog).forEach(index -> rebuildMasked(database, index, false));
   }
 
   /**

@@ -20,9 +20,6 @@ public record SchemaObject(String type, String name, String tableName, String sq
   /** Starts the name of an object that a migration prepares outside the write lock. */
   public static final String PREPARED_NAME_PREFIX = "_syncline_copy_";
 
-  /** Precedes eight hexadecimal digits, an underscore and the name of the view's table. */
-  static final String ROUNDING_VIEW_PREFIX = "local_syncline_rounded_";
-
   private static final String QUERY =
       "SELECT type, name, tbl_name, sql FROM sqlite_schema WHERE sql IS NOT NULL";
 
@@ -127,25 +124,13 @@ public record SchemaObject(String type, String name, String tableName, String sq
     return sql.equals(otherSql) || listWords(sql).equals(listWords(otherSql));
   }
 
-  /** Returns the declared {@code content} option of a full-text table, which no rename updates. */
+  /** Returns the {@code content} option of a full-text table, which no rename updates. */
   public Optional<String> findContentTableName() {
-    return findContentToken()
-        .map(
-            token ->
-                token.getName().replaceFirst("^" + ROUNDING_VIEW_PREFIX + "\\p{XDigit}{8}_", ""));
-  }
-
-  /** Returns this full-text table, which has external content, with {@code contentName} as that. */
-  public SchemaObject withContentName(String contentName) {
-    Token token = findContentToken().orElseThrow();
-    return withSql(
-        sql.substring(0, token.start())
-            + SqlText.quoteString(contentName)
-            + sql.substring(token.getEnd()));
+    return findContentToken().map(Token::getName);
   }
 
   /** Returns the token of the nonempty {@code content} option. */
-  Optional<Token> findContentToken() {
+  public Optional<Token> findContentToken() {
     if (!sql.startsWith("CREATE VIRTUAL")) {
       return Optional.empty();
     }

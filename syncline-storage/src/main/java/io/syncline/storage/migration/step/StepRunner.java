@@ -11,7 +11,6 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
 import io.syncline.pages.sqlite.Database;
-import io.syncline.storage.schema.FullTextRounding;
 import io.syncline.storage.schema.MaskedIndexes;
 import io.syncline.storage.schema.ObjectDependencies;
 import io.syncline.storage.schema.SchemaObject;
@@ -65,8 +64,6 @@ public final class StepRunner {
             && statement.skipObjectName().isAt("AS"))) {
       ObjectDependencies.runWithStepLimit(
           database, List.of(statement), () -> dispatchSql(database, sql));
-    } else if (statement.getKind() == StatementKind.ALTER_TABLE) {
-      FullTextRounding.runWithoutViews(database, () -> dispatchSql(database, sql));
     } else {
       dispatchSql(database, sql);
     }
