@@ -309,7 +309,10 @@ public final class ReplicaSalvage {
         .writeMarker();
   }
 
-  /** Returns false if {@code awaitsClocks} and a migration's rows need collected row clocks. */
+  /**
+   * Returns false if {@code awaitsClocks} and a migration needs collected row clocks or a
+   * subscription change.
+   */
   private boolean tryMigrateTarget(boolean awaitsClocks) {
     int commonVersion = Math.min(copySchema.getVersion(), targetSchema.getLatestVersion());
     if (copySchema.getSchemaHash(commonVersion) != targetSchema.getSchemaHash(commonVersion)) {
@@ -319,6 +322,8 @@ public final class ReplicaSalvage {
     migrateReplica(targetSchema, copySchema, awaitsClocks);
     if (targetSchema.getVersion() >= copySchema.getVersion()) {
       return true;
+    } else if (awaitsClocks && !copy.replica().getSubscription().covers(target.getSubscription())) {
+      return false; // The site has no blocks of a partition that its next sync removes again.
     } else if (new QuarantinedBatchStore(target.getDatabase())
             .listResidualBatchesAwaitingHistory(targetSchema.getVersion() + 1)
             .isEmpty()
