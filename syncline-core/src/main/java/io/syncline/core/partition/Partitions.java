@@ -9,6 +9,8 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A partition's name is the text of its value in the partition column, and its id is a hash of the
@@ -36,6 +38,18 @@ public final class Partitions {
     return column == null
         ? SHARED_ID
         : computeId(formatName(key.getValues().get(table.getKeyColumns().indexOf(column))));
+  }
+
+  /**
+   * Returns whether the keys of a partitioned {@code table} differ in the partition column alone.
+   */
+  public static boolean differOnlyInPartition(Table table, RowKey key, RowKey otherKey) {
+    int partitionIndex = table.getKeyColumns().indexOf(table.getPartitionColumn());
+    List<Value> values = key.getValues();
+    List<Value> otherValues = otherKey.getValues();
+    return IntStream.range(0, values.size())
+        .allMatch(
+            index -> values.get(index).equals(otherValues.get(index)) != (index == partitionIndex));
   }
 
   /** Returns the name of the partition of the rows that have {@code value} in the column. */

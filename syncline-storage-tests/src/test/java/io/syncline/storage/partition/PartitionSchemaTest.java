@@ -22,7 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which definitions and writes a partitioned fleet accepts, and how it migrates. */
 class PartitionSchemaTest extends PartitionTestBase {
@@ -124,6 +127,35 @@ class PartitionSchemaTest extends PartitionTestBase {
                 .listViolations(10))
         .map(violation -> violation.key().toString())
         .containsExactly("['north', 11]");
+  }
+
+  /** Neither site holds the other's target. The second one seals before or after its pull. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "UPDATE job SET region = 'east' | true | concurrent_move | concurrent_move",
+        "UPDATE job SET region = 'east' | false | concurrent_move | concurrent_move",
+        "DELETE FROM job | true | | concurrent_move",
+        "DELETE FROM job; INSERT INTO job VALUES ('east', 2, 'new') | false | | concurrent_move",
+        "UPDATE job SET state = 'done' | true | | deleted"
+      })
+  void listsEditsThatAreConcurrentWithAMove(
+      String otherSql, boolean sealsFirst, String firstKind, String secondKind) {
+    Replica first = fleet.addSite("north", "south");
+    Replica second = fleet.addSite("north", "east");
+    fleet.commitSql(headquarters, "INSERT INTO job VALUES ('north', 1, 'new')");
+    fleet.syncAll();
+    fleet.pushSql(first, "UPDATE job SET region = 'south'");
+    fleet.commitSql(second, otherSql);
+    if (!sealsFirst) {
+      PartitionedReplicas.mergeAndReplay(second, fleet.listBatches(second));
+    }
+    fleet.syncAll();
+
+    String sql = "SELECT kind FROM syncline_conflicts";
+    assertThat(queryTexts(first, sql)).isEqualTo(Stream.ofNullable(firstKind).toList());
+    assertThat(queryTexts(second, sql)).containsExactly(secondKind);
   }
 
   @Test

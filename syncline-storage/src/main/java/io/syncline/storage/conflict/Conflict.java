@@ -29,6 +29,10 @@ public record Conflict(
     /** Another INSERT used the same key. */
     DUPLICATE_KEY,
     /**
+     * This site deleted or moved the row, and another moved it to a partition that still has it.
+     */
+    CONCURRENT_MOVE,
+    /**
      * Only a hint: two sites deleted the row and inserted others, so the table can have both sets.
      */
     DUPLICATE_ROWS,

@@ -378,7 +378,13 @@ final class ConflictRules {
   private @Nullable Loss classifyDelete(SiteWrite delete) {
     Timestamp time = delete.cell().timestamp();
     Loss listed = delete.loss();
-    if (listed != null && listed.kind() == Kind.DUPLICATE_ROWS) {
+    if (listed != null && listed.kind() == Kind.CONCURRENT_MOVE) {
+      return listed;
+    }
+    Loss concurrentMove = findConcurrentMove(time);
+    if (concurrentMove != null) {
+      return concurrentMove;
+    } else if (listed != null && listed.kind() == Kind.DUPLICATE_ROWS) {
       // A conflict replaces the hint.
       Loss conflict = classifyDelete(new SiteWrite(delete.cell(), null));
       return conflict == null
@@ -433,6 +439,34 @@ final class ConflictRules {
     };
   }
 
+  /**
+   * Matches this site's DELETE at {@code time} with a move that keeps the row in another partition.
+   */
+  private @Nullable Loss findConcurrentMove(Timestamp time) {
+    DeletedRow own = findDeletedRow(time);
+    for (RowState state : states) {
+      Timestamp otherTime = state.deleteTime();
+      DeletedRow other = state.deletedRow();
+      if (otherTime != null
+          && !own.rowTime().equals(ReplacedTime.UNKNOWN)
+          && other.targetPartitionId() != 0
+          && other.targetPartitionId() != own.targetPartitionId()
+          && !ReplacedTime.isMissingRow(own.rowTime())
+          && isSameRow(own.rowTime(), time, other.rowTime(), otherTime)) {
+        return new Loss(Kind.CONCURRENT_MOVE, otherTime);
+      }
+    }
+    return null;
+  }
+
+  private DeletedRow findDeletedRow(Timestamp time) {
+    return states.stream()
+        .filter(state -> time.equals(state.deleteTime()))
+        .findFirst()
+        .map(RowState::deletedRow)
+        .orElse(DeletedRow.UNKNOWN); // A later DELETE has replaced it in the clock.
+  }
+
   private @Nullable Loss findDuplicateRows(Timestamp time) {
     ConcurrentDelete other = findConcurrentDelete(time);
     return other != null
@@ -447,12 +481,7 @@ final class ConflictRules {
 
   /** Matches this site's DELETE at {@code time}, and prefers a replacement. */
   @Nullable ConcurrentDelete findConcurrentDelete(Timestamp time) {
-    DeletedRow deleted =
-        states.stream()
-            .filter(state -> time.equals(state.deleteTime()))
-            .findFirst()
-            .map(RowState::deletedRow)
-            .orElse(DeletedRow.UNKNOWN); // A later DELETE has replaced it in the clock.
+    DeletedRow deleted = findDeletedRow(time);
     if (deleted.rowTime().equals(ReplacedTime.UNKNOWN)
         || ReplacedTime.isMissingRow(deleted.rowTime())) {
       return null;

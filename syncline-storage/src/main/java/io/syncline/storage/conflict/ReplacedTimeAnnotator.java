@@ -287,7 +287,8 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
           new DeletedRow(
               addHorizon(rowTime, deleteTime, seen),
               listColumnTimes(table, seen, edits, rowTime, deleteTime),
-              !isNewRow(row, seen) && hasNearbyInsert(deleteTime, insertClocks));
+              !isNewRow(row, seen) && hasNearbyInsert(deleteTime, insertClocks),
+              row.deletedRow().targetPartitionId());
     }
     Timestamp insertReplacedTime = ReplacedTime.UNKNOWN;
     if (insertTime != null) {

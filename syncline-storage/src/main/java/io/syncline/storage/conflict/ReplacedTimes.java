@@ -101,6 +101,8 @@ public final class ReplacedTimes {
     List<ColumnTime> times = new ArrayList<>(deleted.columnTimes());
     times.removeIf(column -> column.columnId() == columnId);
     times.add(new ColumnTime(columnId, time));
-    return row.withDeletedRow(new DeletedRow(deleted.rowTime(), times, deleted.isReplacement()));
+    return row.withDeletedRow(
+        new DeletedRow(
+            deleted.rowTime(), times, deleted.isReplacement(), deleted.targetPartitionId()));
   }
 }

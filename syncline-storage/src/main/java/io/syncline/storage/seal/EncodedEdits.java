@@ -6,7 +6,9 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.partition.Partitions;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.FeatureLevel;
@@ -145,7 +147,9 @@ public final class EncodedEdits implements AutoCloseable {
   public void encodeEdits(Source source, long maxSequence, BooleanSupplier isCancelled) {
     Catalog catalog = source.schema().getCatalog();
     ReplacedTimeAnnotator annotator = new ReplacedTimeAnnotator(source.database());
-    if (FeatureLevelStore.readLevel(source.database()).isAtLeast(FeatureLevel.LEVEL_5)) {
+    boolean isLevel5 =
+        FeatureLevelStore.readLevel(source.database()).isAtLeast(FeatureLevel.LEVEL_5);
+    if (isLevel5) {
       annotator.enableSeenDeletes();
     }
     if (catalog.isPartitioned()) {
@@ -183,14 +187,19 @@ public final class EncodedEdits implements AutoCloseable {
                     batchBuilder.writeCutOffsets(takeCutOffsets(source, partitionId));
                   });
         }
-        for (UnsealedEdit edit : edits) {
+        for (int index = 0; index < edits.size(); index++) {
+          UnsealedEdit edit = edits.get(index);
           if (BatchBuilder.fitsChunk(edit.change())) {
             Table table = catalog.getTable(edit.tableId());
             if (annotator.followsHiddenWrite(table, edit)) {
               builder.finishChunks();
             }
             annotator.recordEdit(edit);
-            builder.addEdit(edit.tableId(), edit.change());
+            builder.addEdit(
+                edit.tableId(),
+                isLevel5 && index + 1 < edits.size()
+                    ? markMove(table, edit, edits.get(index + 1))
+                    : edit.change());
           } else {
             omittedTableNames.add(catalog.getTable(edit.tableId()).getName());
           }
@@ -210,10 +219,24 @@ public final class EncodedEdits implements AutoCloseable {
     }
   }
 
+  /** Returns the change of {@code edit}, with its target if it is the DELETE of a move. */
+  private static RowState markMove(Table table, UnsealedEdit edit, UnsealedEdit nextEdit) {
+    RowState change = edit.change();
+    RowState next = nextEdit.change();
+    return table.getPartitionColumn() != null
+            && change.deleteTime() != null
+            && next.insertTime() != null
+            && nextEdit.tableId() == edit.tableId()
+            && Partitions.differOnlyInPartition(table, change.key(), next.key())
+        ? change.withDeletedRow(
+            change.deletedRow().withTargetPartitionId(Partitions.computeId(table, next.key())))
+        : change;
+  }
+
   /**
    * Reads {@code edits} up to the next commit point or {@link #TARGET_BATCH_BYTES}, and returns the
-   * size of their values. It also stops at {@link #MAX_BUFFERED_KEY_BYTES}, and the result then
-   * includes the keys.
+   * size of their values. It reads one more edit after a DELETE, which can start a move. It also
+   * stops at {@link #MAX_BUFFERED_KEY_BYTES}, and the result then includes the keys.
    */
   private static long readTransaction(EditCursor cursor, List<UnsealedEdit> edits) {
     long byteCount = 0;
@@ -231,7 +254,7 @@ public final class EncodedEdits implements AutoCloseable {
       }
     } while (!edit.isCommitPoint()
         && byteCount < TARGET_BATCH_BYTES
-        && edits.size() < TARGET_BATCH_EDIT_COUNT);
+        && edits.size() < TARGET_BATCH_EDIT_COUNT + (edit.change().deleteTime() != null ? 1 : 0));
     return byteCount;
   }
 
