@@ -9,6 +9,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.ColumnLineage;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
@@ -57,6 +58,11 @@ public final class ExportReplay implements AutoCloseable {
   private static final int MAX_LITERAL_BYTES = 1 << 20;
   private static final String LARGE_VALUE_TABLE = "temp.replayed_large_value";
   private static final Pattern BLOB_LITERAL = Pattern.compile("[xX]'(?:\\p{XDigit}{2})*+'");
+
+  /** A write without an OR clause, which would need the UNIQUE constraints. */
+  private static final Pattern PLAIN_WRITE =
+      Pattern.compile("(?i)(UPDATE(?!\\s+OR\\b)|INSERT\\s+INTO|DELETE)\\b");
+
   private static final Value ROW_EXISTS = Value.ofInteger(1);
   private static final Value ROW_IS_ABSENT = Value.ofInteger(0);
 
@@ -82,6 +88,7 @@ public final class ExportReplay implements AutoCloseable {
 
   private @Nullable Target target;
   private @Nullable Writer writer;
+  private boolean hasSkippedTemporaryValues;
   private int largeValueCount;
   private long nextInputClock = Long.MAX_VALUE / 2;
 
@@ -117,18 +124,27 @@ public final class ExportReplay implements AutoCloseable {
   }
 
   /**
-   * Returns false, and runs nothing, unless {@code sql} is a statement that export generates. The
-   * caller then calls {@link #finishWrites} before it runs the statement.
+   * Returns false, and runs nothing, unless {@code sql} is a statement that export generates, or
+   * can be an adapted one. The caller then calls {@link #finishWrites} before it runs the
+   * statement.
    */
   public boolean tryReplayStatement(String sql) throws SQLException {
     if (EditExporter.isTemporaryValueStatement(sql)) {
-      return true; // No UNIQUE constraint is enforced.
+      hasSkippedTemporaryValues = true; // No UNIQUE constraint is enforced.
+      return true;
     }
     Optional<ExportedEdit> edit = ExportedEdit.parseStatement(sql);
     if (edit.isPresent()) {
       new RowReplay(edit.get(), getTarget()).replayEdit();
+    } else if (hasSkippedTemporaryValues
+        && PLAIN_WRITE.matcher(sql).lookingAt()
+        && !SqlStatement.parse(sql).containsSequence("RETURNING")) {
+      getWriter(); // An adapted statement can need those values too.
+      runner.executeUpdate(sql);
+    } else {
+      return false;
     }
-    return edit.isPresent();
+    return true;
   }
 
   /**
