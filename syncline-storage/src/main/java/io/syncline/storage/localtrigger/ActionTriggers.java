@@ -15,9 +15,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the foreign-key actions of local tables through temporary triggers. SQLite cannot enable
@@ -25,10 +27,15 @@ import java.util.stream.Stream;
  */
 public final class ActionTriggers {
   private static final String TRIGGER_PREFIX = "_syncline_foreign_key_";
+  private static final String NO_ACTION = "NO ACTION";
 
   /** A foreign key whose {@code action} on {@code event} is CASCADE, SET NULL or SET DEFAULT. */
   private record Reference(
-      String childName, long id, String parentName, String event, String action) {}
+      String childName, long id, String parentName, String event, String action) {
+    Reference withoutAction(String otherEvent) {
+      return new Reference(childName, id, parentName, otherEvent, NO_ACTION);
+    }
+  }
 
   private record ColumnPair(String childColumn, String parentColumn, String defaultSql) {}
 
@@ -39,11 +46,27 @@ public final class ActionTriggers {
 
   private final Map<Reference, List<ColumnPair>> references;
 
+  /** The case-folded names of the tables that no action may write through a trigger. */
+  private final Set<String> protectedNames;
+
+  /** The name of each reference's temporary trigger, while the actions are enabled. */
+  private final Map<Reference, String> triggerNames = new LinkedHashMap<>();
+
+  private final List<SharedKeyChildren> sharedKeys = new ArrayList<>();
+  private @Nullable RecursionGuards activeGuards;
+  private String activeConditionSql = "1";
+
   /** Finds the actions that writes of {@code writtenNames} can run. */
   public ActionTriggers(Database database, Collection<String> writtenNames) {
+    this(database, writtenNames, Set.of());
+  }
+
+  /** A trigger that an action fires fails if it would write one of {@code protectedNames}. */
+  ActionTriggers(Database database, Collection<String> writtenNames, Set<String> protectedNames) {
     this.database = database;
+    this.protectedNames = protectedNames;
     tableNames = new ArrayList<>(writtenNames.stream().map(SqlText::foldCase).distinct().toList());
-    references = readReferences(database, tableNames);
+    references = readReferences(database, tableNames, protectedNames);
     references.entrySet().removeIf(entry -> !hasParentColumns(entry.getKey(), entry.getValue()));
   }
 
@@ -92,24 +115,85 @@ public final class ActionTriggers {
             .toList();
     guardedTriggers.forEach(
         trigger ->
-            trigger.withSql(guards.guardApplicationTrigger(trigger)).replaceDefinition(database));
-    List<String> triggerNames = new ArrayList<>();
-    references.forEach(
-        (reference, columns) -> {
-          String name = TRIGGER_PREFIX + triggerNames.size();
-          database.executeScript(
-              guards.trackTrigger(
-                  "CREATE TEMP TRIGGER " + name + formatTrigger(reference, columns, conditionSql)));
-          triggerNames.add(name);
-        });
-    database.executeScript("PRAGMA recursive_triggers = ON");
+            trigger
+                .withSql(guards.guardApplicationTrigger(protectTables(trigger)))
+                .replaceDefinition(database));
+    triggerNames.clear();
+    sharedKeys.clear();
+    activeGuards = guards;
+    activeConditionSql = conditionSql;
     try {
+      references.forEach((reference, columns) -> createTrigger(reference, columns, null));
+      database.executeScript("PRAGMA recursive_triggers = ON");
       work.run();
     } finally {
+      activeGuards = null;
       database.executeScript("PRAGMA recursive_triggers = " + wasRecursive);
     }
-    triggerNames.forEach(name -> database.executeScript("DROP TRIGGER temp." + name));
+    triggerNames.values().forEach(name -> database.executeScript("DROP TRIGGER temp." + name));
+    sharedKeys.forEach(SharedKeyChildren::dropTable);
     guardedTriggers.forEach(trigger -> trigger.replaceDefinition(database));
+  }
+
+  /**
+   * Makes each enabled action of the table {@code parentName} reach only its row's own children,
+   * also while two rows have one key. The caller records such keys in the results.
+   */
+  List<SharedKeyChildren> trackSharedKeys(String parentName) {
+    Map<Reference, SharedKeyChildren> childrenByForeignKey = new LinkedHashMap<>();
+    references.forEach(
+        (reference, columns) -> {
+          Reference foreignKey = reference.withoutAction("DELETE");
+          if (activeGuards == null || !isSameName(reference.parentName(), parentName)) {
+            return;
+          }
+          if (!childrenByForeignKey.containsKey(foreignKey)) {
+            SharedKeyChildren children =
+                new SharedKeyChildren(
+                    database,
+                    TRIGGER_PREFIX + "shared_" + sharedKeys.size(),
+                    parentName,
+                    columns.stream().map(ColumnPair::parentColumn).toList(),
+                    reference.childName(),
+                    columns.stream().map(ColumnPair::childColumn).toList());
+            sharedKeys.add(children);
+            childrenByForeignKey.put(foreignKey, children);
+            createTrigger(foreignKey, columns, children);
+            createTrigger(reference.withoutAction("UPDATE"), columns, children);
+          }
+          createTrigger(reference, columns, childrenByForeignKey.get(foreignKey));
+        });
+    return List.copyOf(childrenByForeignKey.values());
+  }
+
+  /** Replaces any trigger for the same foreign key and event. */
+  private void createTrigger(
+      Reference reference, List<ColumnPair> columns, @Nullable SharedKeyChildren children) {
+    String name =
+        triggerNames.computeIfAbsent(
+            reference.withoutAction(reference.event()),
+            unused -> TRIGGER_PREFIX + triggerNames.size());
+    database.executeScript("DROP TRIGGER IF EXISTS temp." + name);
+    database.executeScript(
+        Objects.requireNonNull(activeGuards)
+            .trackTrigger(
+                "CREATE TEMP TRIGGER "
+                    + name
+                    + formatTrigger(reference, columns, activeConditionSql, children)));
+  }
+
+  private SchemaObject protectTables(SchemaObject trigger) {
+    return trigger.parseSql().findWrittenTables().stream()
+        .filter(name -> protectedNames.contains(foldCase(name)))
+        .findFirst()
+        .map(
+            name ->
+                TriggerInstrumentation.replaceBodyWithError(
+                    trigger,
+                    Text.format(
+                        "a foreign-key action fires trigger %s, which writes the replicated table %s",
+                        trigger.name(), name)))
+        .orElse(trigger);
   }
 
   /** SQLite accepts the definition of a foreign key whose parent table or column is missing. */
@@ -124,7 +208,7 @@ public final class ActionTriggers {
 
   /** Appends the tables that actions and triggers write to the case-folded {@code tableNames}. */
   private static Map<Reference, List<ColumnPair>> readReferences(
-      Database database, List<String> tableNames) {
+      Database database, List<String> tableNames, Set<String> protectedNames) {
     Map<Reference, List<ColumnPair>> references = new LinkedHashMap<>();
     List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
     for (int index = 0; index < tableNames.size(); index++) {
@@ -159,19 +243,26 @@ public final class ActionTriggers {
                   .filter(object -> object.isTrigger() && object.belongsTo(parentName))
                   .flatMap(trigger -> trigger.parseSql().findWrittenTables().stream()))
           .map(SqlText::foldCase)
-          .filter(name -> !tableNames.contains(name))
+          .filter(name -> !tableNames.contains(name) && !protectedNames.contains(name))
           .forEachOrdered(tableNames::add);
     }
     return references;
   }
 
   private static String formatTrigger(
-      Reference reference, List<ColumnPair> columns, String conditionSql) {
+      Reference reference,
+      List<ColumnPair> columns,
+      String conditionSql,
+      @Nullable SharedKeyChildren children) {
     String childName = quoteIdentifier(reference.childName());
     boolean isDelete = reference.event().equals("DELETE");
-    String isChild = joinColumns(columns, "OLD.%2$s = %1$s", " AND ");
+    String isChild =
+        joinColumns(columns, "OLD.%2$s = %1$s", " AND ")
+            + (children == null ? "" : " AND " + children.formatOwnership());
     String body;
-    if (!isDelete || !reference.action().equals("CASCADE")) {
+    if (reference.action().equals(NO_ACTION)) {
+      body = "SELECT 0";
+    } else if (!isDelete || !reference.action().equals("CASCADE")) {
       String assignment =
           switch (reference.action()) {
             case "CASCADE" -> "%1$s = NEW.%2$s";
@@ -182,7 +273,7 @@ public final class ActionTriggers {
           Text.format(
               "UPDATE %s SET %s WHERE %s",
               childName, joinColumns(columns, assignment, ", "), isChild);
-    } else if (isSameName(reference.childName(), reference.parentName())) {
+    } else if (children == null && isSameName(reference.childName(), reference.parentName())) {
       body =
           Text.format(
               "DELETE FROM %1$s WHERE (%2$s) IN (WITH RECURSIVE _syncline_ancestor AS (SELECT %3$s UNION SELECT %4$s FROM %1$s AS child JOIN _syncline_ancestor AS parent ON %5$s) SELECT * FROM _syncline_ancestor)",
@@ -200,7 +291,7 @@ public final class ActionTriggers {
         quoteIdentifier(reference.parentName()),
         conditionSql,
         isDelete ? "1" : joinColumns(columns, "OLD.%2$s IS NOT NEW.%2$s", " OR "),
-        body);
+        children == null ? body : body + "; " + children.formatRelease());
   }
 
   /** The arguments of {@code template} are the components of a {@link ColumnPair}. */

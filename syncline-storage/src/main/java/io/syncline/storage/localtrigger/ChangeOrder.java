@@ -109,9 +109,15 @@ final class ChangeOrder {
   /** The changes of a dependency's first side that count. */
   private enum Predecessor {
     ANY_CHANGE,
+    /** Any change, but only a DELETE of the second side waits for it. */
+    ANY_CHANGE_BEFORE_DELETE,
     DELETE,
     /** A DELETE whose timestamp precedes that of the other change. */
-    EARLIER_DELETE
+    EARLIER_DELETE;
+
+    boolean includesUpdates() {
+      return this == ANY_CHANGE || this == ANY_CHANGE_BEFORE_DELETE;
+    }
   }
 
   private final Database database;
@@ -318,6 +324,7 @@ final class ChangeOrder {
       }
       for (int parentIndex = 0; parentIndex < tables.size(); parentIndex++) {
         addReferences(schema, index, parentIndex);
+        addMirroredReferences(schema, index, parentIndex);
       }
     }
     List<List<String>> shapesByTable = tables.stream().map(table -> table.listShapes(0)).toList();
@@ -357,6 +364,36 @@ final class ChangeOrder {
     }
   }
 
+  /**
+   * The action of a local foreign key must reach neither a child that leaves the deleted parent,
+   * nor one that refers to the next holder of the parent's value.
+   */
+  private void addMirroredReferences(LocalTriggerSchema schema, int childIndex, int parentIndex) {
+    for (LocalTriggerSchema.Reference reference :
+        schema.listMirroredReferences(
+            tables.get(childIndex).getTarget().tableName(),
+            tables.get(parentIndex).getTarget().tableName())) {
+      List<IndexColumn> key = reference.parentKey();
+      Side release = createSide(parentIndex, 'D', key);
+      dependencies.add(
+          new Dependency(
+              new Side(childIndex, 'D', reference.columnNames()),
+              release,
+              key,
+              Predecessor.ANY_CHANGE_BEFORE_DELETE,
+              Strength.READ_VALUE,
+              List.of()));
+      dependencies.add(
+          new Dependency(
+              release,
+              new Side(childIndex, 'I', reference.columnNames()),
+              key,
+              Predecessor.ANY_CHANGE,
+              Strength.READ_VALUE,
+              List.of()));
+    }
+  }
+
   private static Side createSide(int tableIndex, char operation, List<IndexColumn> key) {
     return new Side(tableIndex, operation, key.stream().map(IndexColumn::name).toList());
   }
@@ -378,7 +415,7 @@ final class ChangeOrder {
   }
 
   private boolean canOpposeRank(Dependency dependency) {
-    return dependency.predecessor() == Predecessor.ANY_CHANGE
+    return dependency.predecessor().includesUpdates()
         && (dependency.first().operation() == 'D'
             || dependency.first().tableIndex() >= dependency.second().tableIndex());
   }
@@ -388,10 +425,12 @@ final class ChangeOrder {
     boolean isSecondUnique = dependency.second().operation() == 'D';
     String firstSql =
         selectValues(
-            dependency.first(),
+            dependency.first(), dependency.key(), dependency.predecessor().includesUpdates());
+    String secondSql =
+        selectValues(
+            dependency.second(),
             dependency.key(),
-            dependency.predecessor() == Predecessor.ANY_CHANGE);
-    String secondSql = selectValues(dependency.second(), dependency.key(), true);
+            dependency.predecessor() != Predecessor.ANY_CHANGE_BEFORE_DELETE);
     database.executeScript(
         Text.format(
             """

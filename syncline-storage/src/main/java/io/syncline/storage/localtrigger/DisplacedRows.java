@@ -38,10 +38,15 @@ final class DisplacedRows {
   private final List<LocalUniqueKey> keys;
   private final Optional<String> hiddenRowidName;
   private final List<SchemaObject> ownTriggers;
+  private final List<SharedKeyChildren> sharedKeys;
+  private final List<String> identityColumns;
   private int temporaryTriggerCount;
 
-  DisplacedRows(Database database, TableInfo table, int tableIndex) {
+  DisplacedRows(
+      Database database, TableInfo table, int tableIndex, List<SharedKeyChildren> sharedKeys) {
     this.database = database;
+    this.sharedKeys = sharedKeys;
+    identityColumns = listIdentityColumns(database, table);
     this.table = table;
     tableName = quoteIdentifier(table.name());
     storeName = "_syncline_displaced_" + tableIndex;
@@ -77,6 +82,7 @@ final class DisplacedRows {
       database.execute(statements.get(1));
     }
     formatReturn("_syncline_error ISNULL").forEach(database::execute);
+    sharedKeys.forEach(SharedKeyChildren::markStoredParentsPresent);
     database.execute("SELECT " + SET_MOVING_FUNCTION + "(0)");
   }
 
@@ -130,16 +136,13 @@ final class DisplacedRows {
     for (LocalUniqueKey key : keys) {
       String isDeferred = IS_DEFERRED_FUNCTION + "(" + quoteString(key.error()) + ")";
       String isDuplicate = key.formatMatch("own", "NEW");
-      createTrigger("BEFORE INSERT", isDeferred, formatDisplacement("", isDuplicate, NO_FAILURE));
+      createTrigger("BEFORE INSERT", isDeferred, formatStoredRowDisplacement(isDuplicate, "1"));
       createTrigger(
           "BEFORE UPDATE",
           isDeferred,
-          formatDisplacement(
-              "",
-              Text.format(
-                  "%s AND (%s) IS NOT (%s)",
-                  isDuplicate, formatIdentity("own."), formatIdentity("OLD.")),
-              NO_FAILURE));
+          formatStoredRowDisplacement(
+              isDuplicate,
+              Text.format("(%s) IS NOT (%s)", formatIdentity("own."), formatIdentity("OLD."))));
       // Once the row is in the table again, it no longer fits.
       String isMarked = "_syncline_id = -1";
       returnStatements.add(
@@ -150,6 +153,13 @@ final class DisplacedRows {
     }
     createTrigger("AFTER UPDATE", IS_NOT_MOVING, returnStatements);
     createTrigger("AFTER DELETE", IS_NOT_MOVING, returnStatements);
+  }
+
+  private List<String> formatStoredRowDisplacement(String isDuplicate, String isOtherRow) {
+    List<String> statements = new ArrayList<>();
+    sharedKeys.forEach(children -> statements.add(children.formatRecording(isOtherRow)));
+    statements.addAll(formatDisplacement("", isDuplicate + " AND " + isOtherRow, NO_FAILURE));
+    return statements;
   }
 
   private void createTrigger(String event, String condition, List<String> statements) {
@@ -205,13 +215,16 @@ final class DisplacedRows {
   }
 
   private String formatIdentity(String prefix) {
-    return hiddenRowidName
-        .map(name -> prefix + name)
+    return identityColumns.stream().map(name -> prefix + name).collect(joining(", "));
+  }
+
+  /** Returns the SQL names of the columns that identify a row of {@code table}. */
+  static List<String> listIdentityColumns(Database database, TableInfo table) {
+    return table
+        .findHiddenRowidName(database)
+        .map(List::of)
         .orElseGet(
-            () ->
-                table.key().stream()
-                    .map(column -> prefix + quoteIdentifier(column.name()))
-                    .collect(joining(", ")));
+            () -> table.key().stream().map(column -> quoteIdentifier(column.name())).toList());
   }
 
   private void recreateOwnTriggers(UnaryOperator<String> rewriter) {

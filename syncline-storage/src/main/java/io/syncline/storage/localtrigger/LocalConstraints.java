@@ -10,10 +10,12 @@ import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.schema.ObjectDependencies;
+import io.syncline.storage.schema.SchemaBaseline;
 import io.syncline.storage.schema.SchemaObject;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -38,11 +40,24 @@ final class LocalConstraints {
     Set<String> writtenNames = new TreeSet<>();
     triggers.forEach(
         trigger -> writtenNames.addAll(dependencies.findWrittenNames(trigger.parseSql())));
-    actions = new ActionTriggers(database, writtenNames);
+    Set<String> replicatedNames = readReplicatedNames(database);
+    writtenNames.removeAll(replicatedNames);
+    actions = new ActionTriggers(database, writtenNames, replicatedNames);
     // A migration has detached the triggers that it fires from the schema.
     actions.restrictDeleteActions(
         listFilledNames(Stream.concat(objects.stream(), triggers.stream()).toList()));
     checkedTables = listCheckedTables(List.copyOf(writtenNames));
+  }
+
+  /** Uses the baseline, because sync can have removed capture. An empty copy has no baseline. */
+  private static Set<String> readReplicatedNames(Database database) {
+    return SchemaObject.find(database, "table", "_syncline_schema_object").isEmpty()
+        ? Set.of()
+        : new SchemaBaseline(database)
+            .readEntries().entrySet().stream()
+                .filter(entry -> SchemaBaseline.isCaptureObject(entry.getKey()))
+                .map(entry -> SqlText.foldCase(entry.getValue().tableName()))
+                .collect(Collectors.toSet());
   }
 
   /** Returns the case-folded names of the tables into which a trigger inserts. */
@@ -76,6 +91,11 @@ final class LocalConstraints {
       }
       return false; // A table needs a function or collation of the application.
     }
+  }
+
+  /** See {@link ActionTriggers#trackSharedKeys}. */
+  List<SharedKeyChildren> trackSharedKeys(String parentName) {
+    return actions.trackSharedKeys(parentName);
   }
 
   boolean hasActions() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets local triggers pass through a duplicate in a local table. A batch has only each row's last
@@ -25,6 +26,7 @@ final class TransientDuplicates {
   static final String SET_MOVING_FUNCTION = "_syncline_set_moving_rows";
 
   private final Database database;
+  private final @Nullable LocalConstraints constraints;
   private final Map<String, LocalUniqueKey> keysByError = new HashMap<>();
   private final Map<String, DisplacedRows> rowsByTableName = new LinkedHashMap<>();
 
@@ -36,8 +38,9 @@ final class TransientDuplicates {
 
   private boolean isMoving;
 
-  TransientDuplicates(Database database) {
+  TransientDuplicates(Database database, @Nullable LocalConstraints constraints) {
     this.database = database;
+    this.constraints = constraints;
   }
 
   /** Returns whether {@code failure} names a constraint that the next attempt may newly violate. */
@@ -55,7 +58,12 @@ final class TransientDuplicates {
     String tableName = key.table().name();
     if (!rowsByTableName.containsKey(tableName)) {
       rowsByTableName.put(
-          tableName, new DisplacedRows(database, key.table(), rowsByTableName.size()));
+          tableName,
+          new DisplacedRows(
+              database,
+              key.table(),
+              rowsByTableName.size(),
+              constraints == null ? List.of() : constraints.trackSharedKeys(tableName)));
     }
     failuresByTableName.put(tableName, failure);
     return true;

@@ -192,7 +192,7 @@ public final class TriggerMonitor {
     runWithLocalConstraints(
         tableNames,
         () -> {
-          TransientDuplicates duplicates = new TransientDuplicates(database);
+          TransientDuplicates duplicates = new TransientDuplicates(database, constraints);
           currentDuplicates = duplicates;
           try {
             writes.accept(duplicates);
