@@ -12,8 +12,10 @@ import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.util.Text;
 import io.syncline.storage.schema.Diagnostics;
 import io.syncline.storage.schema.ReferenceRules;
+import io.syncline.storage.schema.ReusedNames;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.schema.TextKeyProbe;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,6 +49,8 @@ final class RebuiltTableObjects {
   /** The names that the file gives to a table, by CREATE or RENAME. */
   private final Set<String> assignedNames = new HashSet<>();
 
+  private final List<SqlStatement> definitions = new ArrayList<>();
+
   RebuiltTableObjects(DraftObjects draft, Catalog previous, Diagnostics diagnostics) {
     this.draft = draft;
     this.previous = previous;
@@ -59,6 +63,7 @@ final class RebuiltTableObjects {
   /** Call for each definition, before the draft runs it. */
   void traceDefinition(MigrationScript.Entry entry) {
     SqlStatement statement = entry.parsed();
+    definitions.add(statement);
     String name = foldCase(statement.getObjectName());
     switch (entry.getKind()) {
       case CREATE_TABLE -> assignedNames.add(name);
@@ -126,6 +131,11 @@ final class RebuiltTableObjects {
   /** Returns whether sites keep {@code object} throughout, although the draft lacks it. */
   boolean isKept(SchemaObject object) {
     return keptKeys.contains(object.getKey());
+  }
+
+  /** Returns the names that the file reuses, whose result is {@code next}. */
+  ReusedNames findReusedNames(Catalog next) {
+    return new ReusedNames(previous, next, definitions);
   }
 
   /** Returns the kept triggers on {@code table} that write {@code localTableName}. */

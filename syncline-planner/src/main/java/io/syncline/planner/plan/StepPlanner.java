@@ -14,6 +14,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.schema.Diagnostics;
 import io.syncline.storage.schema.ReferenceRules;
+import io.syncline.storage.schema.ReusedNames;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.schema.TableInfo;
 import io.syncline.storage.schema.UpdateTrigger;
@@ -77,11 +78,20 @@ public final class StepPlanner {
       dropObsoleteObjects(SchemaObject::isLocal);
       localStatements.getLeadingEntries().forEach(this::runLocalStatement);
       diagnostics.setLocation("schema");
+      ReusedNames reusedNames = draft.getRebuiltTableObjects().findReusedNames(target.catalog());
+      List<SchemaObject> redirectedTriggers = dropRedirectedTriggers(reusedNames);
+      int renameIndex = steps.size();
       tableSteps.renameTablesAndColumns(previous, target);
+      steps.subList(renameIndex, steps.size()).replaceAll(reusedNames::markInferredRename);
       dropObsoleteObjects(object -> true);
       tableSteps.dropTables();
       Collection<SchemaObject> transformTriggers =
-          localStatements.getTransformTriggers().listTriggers();
+          localStatements.getTransformTriggers().listTriggers().stream()
+              .filter(
+                  trigger ->
+                      redirectedTriggers.stream()
+                          .noneMatch(other -> SqlText.isSameName(other.name(), trigger.name())))
+              .toList();
       for (TargetSchema.TargetTable table : target.tables()) {
         diagnostics.setLocation(table.successor().lineage().getLocation());
         SchemaObject before =
@@ -92,6 +102,7 @@ public final class StepPlanner {
         addTransformTriggers(table.table().getId(), transformTriggers);
       }
       createObjects(object -> !object.isTrigger(), rules);
+      restoreTriggers(redirectedTriggers);
       List<MigrationScript.Entry> entries = localStatements.getTrailingEntries();
       int residualIndex = localStatements.getResidualIndex().orElse(entries.size());
       entries.subList(0, residualIndex).forEach(this::runLocalStatement);
@@ -107,6 +118,38 @@ public final class StepPlanner {
           "move the statements on local tables to the start or the end of the file, or split the file");
     }
     return steps;
+  }
+
+  /** Drops and returns the kept triggers that the renames must not rewrite. */
+  private List<SchemaObject> dropRedirectedTriggers(ReusedNames names) {
+    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
+    List<SchemaObject> triggers =
+        objects.stream()
+            .filter(
+                object -> keptKeys.contains(object.getKey()) && names.mustKeepText(object, objects))
+            .toList();
+    triggers.forEach(trigger -> executeStep(trigger.getDropSql()));
+    return triggers;
+  }
+
+  /** Creates {@code triggers}, whose names now mean other values, and refills their indexes. */
+  private void restoreTriggers(List<SchemaObject> triggers) {
+    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
+    for (SchemaObject trigger : triggers) {
+      executeStep(trigger.sql());
+      if (ReusedNames.writesOtherTable(trigger, objects)) {
+        diagnostics.addWarning(
+            Text.format(
+                "The rebuild gives a name that %s uses to another table or column, without firing it. Refill the tables that it writes at the end of the file.",
+                trigger.getKey()));
+      }
+    }
+    triggers.stream()
+        .flatMap(trigger -> ReusedNames.listWrittenIndexes(trigger, objects).stream())
+        .map(index -> SqlText.quoteIdentifier(index.name()))
+        .distinct()
+        .forEach(
+            name -> executeStep(Text.format("INSERT INTO %1$s(%1$s) VALUES ('rebuild')", name)));
   }
 
   /** Records the text that the renames would give the previous version's objects. */

@@ -14,7 +14,10 @@ import io.syncline.core.sql.StatementKind;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.schema.Diagnostics;
 import io.syncline.storage.schema.ReferenceRules;
+import io.syncline.storage.schema.ReusedNames;
 import io.syncline.storage.schema.SchemaBaseline;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.schema.TableInfo;
@@ -25,6 +28,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Adapts the objects that only one site has to a migration, in its transaction. */
 final class SiteObjects {
@@ -37,6 +42,7 @@ final class SiteObjects {
       "CREATE TABLE " + REMOVED_OBJECT_TABLE + "(name TEXT, change TEXT, sql TEXT)";
   private static final String REMOVAL =
       "a migration removed it, because it does not compile on the new schema";
+  private static final String NAME_CONFLICT = "a migration needed its name and removed it";
   private static final String MISSED_CHANGES =
       "a migration replaced the rows of its table without firing it, so the tables that it writes may need a refill";
 
@@ -82,7 +88,8 @@ final class SiteObjects {
     new DropArchive(schema).writeLocalArchives(migrations);
     List<String> replacedTables = listReplacedTables(migrations.get(0));
     Catalog previous = schema.getCatalog();
-    List<SchemaObject> detachedObjects = new ArrayList<>();
+    List<SchemaObject> preservedObjects = new ArrayList<>();
+    List<SchemaObject> staleTriggers = new ArrayList<>();
     if (schema.getVersion() > 0 && !listOwnObjects().isEmpty() && schema.findDrift().isEmpty()) {
       List<SqlStatement> definitions =
           migrations.stream()
@@ -95,32 +102,36 @@ final class SiteObjects {
           .filter(
               object -> definitions.stream().anyMatch(statement -> takesName(statement, object)))
           .forEach(this::releaseName);
-      listOwnObjects().stream()
-          .filter(
-              object ->
-                  blamedObjects.contains(object)
-                      || isViewTrigger(object)
-                      || replacedTables.stream().anyMatch(object::belongsTo))
-          .forEach(detachedObjects::add);
-      detachedObjects.stream()
-          .filter(blamedObjects::contains)
-          .forEach(object -> object.drop(database));
-      detachedObjects.removeIf(
-          object ->
-              definitions.stream()
-                  .anyMatch(statement -> isSameName(statement.getObjectName(), object.name())));
+      List<SchemaObject> ownObjects =
+          listOwnObjects().stream()
+              .filter(object -> !object.isTable() && !object.isRoundingView())
+              .toList();
+      List<SchemaObject> redirectedObjects = listRedirectedObjects(ownObjects, migrations);
+      for (SchemaObject object : ownObjects) {
+        if (!tryYieldName(object, definitions)) {
+          preservedObjects.add(object);
+        }
+        if (blamedObjects.contains(object) || redirectedObjects.contains(object)) {
+          object.drop(database);
+          if (object.isTrigger()
+              && (redirectedObjects.contains(object) || usesReplacedColumn(object, migrations))) {
+            staleTriggers.add(object);
+          }
+        }
+      }
     }
     List<ReplacedTableTriggers> replacedTriggers =
         replacedTables.stream()
             .map(name -> new ReplacedTableTriggers(database, previous, migrations.get(0), name))
             .toList();
     work.run();
-    detachedObjects.removeIf(
+    preservedObjects.removeIf(
         object -> SchemaObject.find(database, object.type(), object.name()).isPresent());
-    detachedObjects.stream()
+    preservedObjects.stream()
         .sorted(Comparator.comparing(SchemaObject::isTrigger))
         .forEachOrdered(this::restoreObject);
     removeIntegerKeyTriggers(previous);
+    refillTables(staleTriggers);
     for (ReplacedTableTriggers triggers : replacedTriggers) {
       List<SchemaObject> skippedTriggers = triggers.fireTriggers();
       if (!skippedTriggers.isEmpty()
@@ -129,7 +140,7 @@ final class SiteObjects {
       }
       skippedTriggers.forEach(trigger -> recordChange(trigger, MISSED_CHANGES));
     }
-    if (!detachedObjects.isEmpty()) {
+    if (!preservedObjects.isEmpty()) {
       schema.getRunner().reinstallCapture(schema.getCatalog());
     }
     // The new table has other rowids, and lacks the late rows.
@@ -171,7 +182,12 @@ final class SiteObjects {
                         || createsName(statement, object.name()))
             .limit(1)
             .anyMatch(statement -> createsName(statement, object.name()));
-    if (object.isTable() && object.isLocal() && isNameNeeded) {
+    if (object.isLocal() && isNameNeeded && object.findContentTableName().isPresent()) {
+      throw new SynclineException(
+          Text.format(
+              "it creates %s, and this site has its own full-text index of that name, which stores no rows. To drop it, run `%s` with `syncline sql`",
+              object.name(), formatIndexRemoval(object)));
+    } else if (object.isTable() && object.isLocal() && isNameNeeded) {
       throw new SynclineException(
           Text.format(
               "it creates %s, and this site has its own table of that name. To keep its rows, run `ALTER TABLE %s RENAME TO %s` with `syncline sql`, and copy them back after the migration",
@@ -179,6 +195,19 @@ final class SiteObjects {
               quoteIdentifier(object.name()),
               quoteIdentifier(SchemaObject.findUnusedName(database, object.name() + "_own"))));
     }
+  }
+
+  /** Returns SQL that drops the full-text {@code index}, and the triggers that write only it. */
+  private String formatIndexRemoval(SchemaObject index) {
+    return Stream.concat(
+            listOwnObjects().stream()
+                .filter(
+                    object ->
+                        !ReusedNames.listWrittenIndexes(object, List.of(index)).isEmpty()
+                            && !ReusedNames.writesOtherTable(object, List.of(index))),
+            Stream.of(index))
+        .map(SchemaObject::getDropSql)
+        .collect(Collectors.joining("; "));
   }
 
   /** A name with the prefix local_ belongs to the site, and triggers have their own namespace. */
@@ -198,7 +227,6 @@ final class SiteObjects {
         .isPresent();
   }
 
-  /** A plain index holds no data and affects no result, so its removal is not reported. */
   private void releaseName(SchemaObject object) {
     if (object.isTable()) {
       String newName = SchemaObject.findUnusedName(database, "local_" + object.name());
@@ -213,8 +241,8 @@ final class SiteObjects {
           .filter(trigger -> trigger.isTrigger() && trigger.belongsTo(object.name()))
           .forEach(trigger -> recordChange(trigger, "a migration removed it with its view"));
       object.drop(database);
-      if (object.isView() || object.parseSql().containsSequence("CREATE", "UNIQUE")) {
-        recordChange(object, "a migration needed its name and removed it");
+      if (!isPlainIndex(object)) {
+        recordChange(object, NAME_CONFLICT);
       }
     }
   }
@@ -242,10 +270,81 @@ final class SiteObjects {
     }
   }
 
-  /** DROP VIEW also drops such a trigger. */
-  private boolean isViewTrigger(SchemaObject object) {
-    return object.isTrigger()
-        && SchemaObject.find(database, "view", object.tableName()).isPresent();
+  /** Returns those of {@code objects} that the renames of a migration must not rewrite. */
+  private List<SchemaObject> listRedirectedObjects(
+      List<SchemaObject> objects, List<Migration> migrations) {
+    List<SchemaObject> allObjects = SchemaObject.readApplicationObjects(database);
+    Catalog previous = schema.getCatalog();
+    List<SchemaObject> redirectedObjects = List.of();
+    for (Migration migration : migrations) {
+      ReusedNames names = ReusedNames.ofMigration(previous, migration);
+      if (migrations.size() > 1 && !objects.isEmpty() && !names.isEmpty()) {
+        // The caller then applies one at a time.
+        throw new SynclineException("migration " + migration + " needs its own transaction");
+      }
+      redirectedObjects =
+          objects.stream().filter(object -> names.mustKeepText(object, allObjects)).toList();
+      previous = migration.getCatalog();
+    }
+    return redirectedObjects;
+  }
+
+  /** Returns whether {@code trigger} names a column of its table that {@code migrations} drop. */
+  private boolean usesReplacedColumn(SchemaObject trigger, List<Migration> migrations) {
+    Catalog next = migrations.get(migrations.size() - 1).getCatalog();
+    return schema.getCatalog().findLiveTable(trigger.tableName()).stream()
+        .anyMatch(
+            table ->
+                table.getLiveColumns().stream()
+                    .filter(column -> trigger.containsName(column.name()))
+                    .anyMatch(
+                        column -> next.getTable(table.getId()).getColumn(column.id()).isDropped()));
+  }
+
+  /** Refills or reports the tables of {@code triggers}, which were absent while values changed. */
+  private void refillTables(List<SchemaObject> triggers) {
+    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
+    List<SchemaObject> restoredTriggers = triggers.stream().filter(objects::contains).toList();
+    restoredTriggers.stream()
+        .filter(trigger -> ReusedNames.writesOtherTable(trigger, objects))
+        .forEach(trigger -> recordChange(trigger, MISSED_CHANGES));
+    restoredTriggers.stream()
+        .map(SchemaObject::tableName)
+        .distinct()
+        .forEach(schema::rebuildSearchIndexes);
+  }
+
+  /**
+   * Returns whether {@code definitions} drop or replace {@code object}, which is not a table, and
+   * then reports the loss of its definition.
+   */
+  private boolean tryYieldName(SchemaObject object, List<SqlStatement> definitions) {
+    List<SqlStatement> statements =
+        definitions.stream()
+            .filter(
+                statement ->
+                    isSameName(statement.getObjectName(), object.name())
+                        && (statement.getKind() == StatementKind.CREATE_TRIGGER
+                                || statement.getKind() == StatementKind.DROP_TRIGGER)
+                            == object.isTrigger()
+                        && !statement.containsSequence("IF", "NOT", "EXISTS"))
+            .toList();
+    if (statements.isEmpty()) {
+      return false;
+    }
+    if (statements.stream().noneMatch(statement -> object.hasSameDefinition(statement.getSql()))
+        && !isPlainIndex(object)) {
+      recordChange(object, NAME_CONFLICT);
+    }
+    if (statements.get(0).getTokens().get(0).matches("CREATE")) {
+      object.drop(database);
+    }
+    return true;
+  }
+
+  /** A plain index holds no data and affects no result. */
+  private static boolean isPlainIndex(SchemaObject object) {
+    return object.isIndex() && !object.parseSql().containsSequence("CREATE", "UNIQUE");
   }
 
   /** Removes the own triggers that would fail every write, because a key has become text. */
@@ -270,8 +369,21 @@ final class SiteObjects {
   }
 
   private void restoreObject(SchemaObject object) {
-    if (!ReferenceRules.tryCreateObject(database, object, schema.getCatalog())) {
-      recordChange(object, REMOVAL);
+    if (isPlainIndex(object)
+        && SchemaObject.find(database, "table", object.tableName()).isEmpty()) {
+      return;
+    }
+    try {
+      if (!ReferenceRules.tryCreateObject(database, object, schema.getCatalog())) {
+        recordChange(object, REMOVAL);
+      }
+    } catch (StorageException e) {
+      if (!object.isIndex() || !e.isStatementError()) {
+        throw e;
+      }
+      recordChange(
+          object,
+          "a migration removed it, because the new rows fail it: " + Diagnostics.describeError(e));
     }
   }
 

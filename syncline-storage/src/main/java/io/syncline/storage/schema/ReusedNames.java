@@ -1,0 +1,139 @@
+package io.syncline.storage.schema;
+
+import static io.syncline.core.sql.SqlText.isSameName;
+
+import io.syncline.core.migration.Migration;
+import io.syncline.core.migration.MigrationStep;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
+import io.syncline.core.sql.StatementKind;
+import io.syncline.core.sql.TokenCursor;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The names that a migration takes from one table or column and gives to another. Sites run each
+ * such move as ALTER TABLE RENAME, which rewrites the local objects. As in plain SQLite, an object
+ * must keep its text unless the file itself renames. So must the triggers of an external-content
+ * full-text index, which reads its content by name.
+ */
+public final class ReusedNames {
+  /** A reused name of a column, or of the table if {@code columnName} is null. */
+  private record Name(String tableName, @Nullable String columnName) {
+    boolean isUsedBy(SchemaObject object) {
+      return object.containsName(tableName)
+          && (columnName == null || object.containsName(columnName));
+    }
+
+    boolean isRenamedBy(SqlStatement statement) {
+      if (statement.getKind() != StatementKind.ALTER_TABLE) {
+        return false;
+      } else if (columnName == null) {
+        return statement.findNewTableName().isPresent()
+            && isSameName(statement.getObjectName(), tableName);
+      }
+      TokenCursor cursor = statement.skipObjectName();
+      return (cursor.skipIfAt("RENAME", "COLUMN") || cursor.skipIfAt("RENAME"))
+          && isSameName(cursor.readToken().getName(), columnName);
+    }
+  }
+
+  /** Ends a step that renames what the file has copied. Sites have only the steps. */
+  private static final String INFERRED_MARKER = " /* inferred */";
+
+  private final List<Name> names = new ArrayList<>();
+  private final List<SqlStatement> statements;
+
+  /** {@code statements} are those of the file that turns {@code previous} into {@code next}. */
+  public ReusedNames(Catalog previous, Catalog next, List<SqlStatement> statements) {
+    this.statements = statements;
+    for (Table table : previous.getLiveTables()) {
+      Table successor = next.getTable(table.getId());
+      if (successor.isDropped()) {
+        continue;
+      }
+      if (!isSameName(successor.getName(), table.getName())
+          && next.findLiveTable(table.getName()).isPresent()) {
+        names.add(new Name(table.getName(), null));
+      }
+      for (Column column : table.getLiveColumns()) {
+        if (isReused(column, successor)) {
+          names.add(new Name(table.getName(), column.name()));
+        }
+      }
+    }
+  }
+
+  /** Returns the names that {@code migration}, which follows {@code previous}, reuses. */
+  public static ReusedNames ofMigration(Catalog previous, Migration migration) {
+    return new ReusedNames(
+        previous,
+        migration.getCatalog(),
+        migration.getStatements().stream()
+            .filter(sql -> sql.startsWith("ALTER TABLE ") && !sql.endsWith(INFERRED_MARKER))
+            .map(SqlStatement::parse)
+            .toList());
+  }
+
+  /** Returns {@code step}, with a marker if it renames a reused name and the file does not. */
+  public MigrationStep markInferredRename(MigrationStep step) {
+    SqlStatement statement = SqlStatement.parse(step.sql());
+    return names.stream().anyMatch(name -> name.isRenamedBy(statement) && isInferred(name))
+        ? new MigrationStep.ExecuteSql(step.sql() + INFERRED_MARKER)
+        : step;
+  }
+
+  private boolean isInferred(Name name) {
+    return statements.stream().noneMatch(name::isRenamedBy);
+  }
+
+  /** A converted column has a new id, and a derivation whose source is the old one. */
+  private static boolean isReused(Column column, Table successor) {
+    List<Column> holders =
+        successor.getLiveColumns().stream()
+            .filter(
+                other ->
+                    other.id() == column.id()
+                        || (successor.getColumn(column.id()).isDropped()
+                            && other.getSources().stream()
+                                .anyMatch(source -> source.columnId() == column.id())))
+            .toList();
+    return !holders.isEmpty()
+        && holders.stream().noneMatch(holder -> isSameName(holder.name(), column.name()))
+        && successor.getLiveColumns().stream()
+            .anyMatch(other -> isSameName(other.name(), column.name()));
+  }
+
+  public boolean isEmpty() {
+    return names.isEmpty();
+  }
+
+  /** Returns whether {@code object}, which is one of {@code objects}, must not follow a rename. */
+  public boolean mustKeepText(SchemaObject object, List<SchemaObject> objects) {
+    return names.stream()
+        .filter(name -> name.isUsedBy(object))
+        .anyMatch(name -> isInferred(name) || !listWrittenIndexes(object, objects).isEmpty());
+  }
+
+  /** Returns the external-content indexes of its own table that {@code trigger} writes. */
+  public static List<SchemaObject> listWrittenIndexes(
+      SchemaObject trigger, List<SchemaObject> objects) {
+    List<String> writtenNames =
+        trigger.isTrigger() ? trigger.parseSql().findWrittenTables() : List.of();
+    return objects.stream()
+        .filter(index -> index.findContentTableName().filter(trigger::belongsTo).isPresent())
+        .filter(index -> writtenNames.stream().anyMatch(index::belongsTo))
+        .toList();
+  }
+
+  /** Returns whether {@code trigger} writes a table that no rebuild of an index refills. */
+  public static boolean writesOtherTable(SchemaObject trigger, List<SchemaObject> objects) {
+    List<SchemaObject> indexes = listWrittenIndexes(trigger, objects);
+    return trigger.isTrigger()
+        && trigger.parseSql().findWrittenTables().stream()
+            .anyMatch(name -> indexes.stream().noneMatch(index -> index.belongsTo(name)));
+  }
+}
