@@ -51,6 +51,12 @@ final class LocalObjectTransfer {
           for (Table table : target.getSchema().getCatalog().getLiveTables()) {
             runStep("the rowids of " + table.getName(), () -> copyRowids(table));
           }
+          // Unless a definition is unreadable, the site has dropped the local objects that it
+          // lacks.
+          if (hasSameSchema && !copy.isAnyDamaged(ReadableCopy.SCHEMA_TABLE)) {
+            triggers = triggers.stream().filter(trigger -> !trigger.isLocal()).toList();
+            dropOtherLocalObjects(keys);
+          }
           objects.forEach(object -> runStep(describeObject(object), () -> copyObject(object)));
           // The newest trigger fires first, and capture must precede the local ones.
           SchemaRows.declareObjects(
@@ -69,6 +75,19 @@ final class LocalObjectTransfer {
       report.addLoss("the effects of local triggers for the latest changes of " + table.getName());
       target.getSchema().rebuildSearchIndexes(table.getName()).forEach(report::addLoss);
     }
+  }
+
+  /** Drops the target's local objects without one of {@code keys}, except shadow tables. */
+  private void dropOtherLocalObjects(Set<String> keys) {
+    List<String> shadowNames =
+        database.queryList(
+            "SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'shadow'",
+            row -> row.getString(0));
+    SchemaObject.readApplicationObjects(database).stream()
+        .filter(object -> object.isLocal() && !keys.contains(object.getKey()))
+        .filter(object -> !shadowNames.contains(object.name()))
+        .forEach(
+            object -> runStep("the removal of " + object.getKey(), () -> object.drop(database)));
   }
 
   /** Takes a table from the original file if the copy lacks its rows or an index. */
