@@ -8,6 +8,4 @@
 
 **Fix.** After a migration, each own index, view and trigger exists or is reported, except a plain index. An own index on another table no longer fails the migration by its name.
 
-**Wrong guess.** The first version also reported the views that `FullTextRounding` maintains.
-
 **Tests.** `ReusedNameTest`, `published_trigger_replaces_own_trigger.py`, `local_rebuild_drops_own_objects.py`.

@@ -103,9 +103,7 @@ final class SiteObjects {
               object -> definitions.stream().anyMatch(statement -> takesName(statement, object)))
           .forEach(this::releaseName);
       List<SchemaObject> ownObjects =
-          listOwnObjects().stream()
-              .filter(object -> !object.isTable() && !object.isRoundingView())
-              .toList();
+          listOwnObjects().stream().filter(object -> !object.isTable()).toList();
       List<SchemaObject> redirectedObjects = listRedirectedObjects(ownObjects, migrations);
       for (SchemaObject object : ownObjects) {
         if (!tryYieldName(object, definitions)) {

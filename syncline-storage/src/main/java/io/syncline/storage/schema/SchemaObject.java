@@ -82,11 +82,6 @@ public record SchemaObject(String type, String name, String tableName, String sq
     return type.equals("view");
   }
 
-  /** Returns whether this is a view that {@link FullTextRounding} maintains. */
-  public boolean isRoundingView() {
-    return isView() && name.startsWith(ROUNDING_VIEW_PREFIX);
-  }
-
   public boolean isTrigger() {
     return type.equals("trigger");
   }
