@@ -93,6 +93,17 @@ class SingleClockErrorTest extends RestampingTestBase {
     assertThat(listViolations(History::isStepEndedByUncheckedResume)).isEmpty();
   }
 
+  @Test
+  @ExpectedFailure("time22")
+  void keepsRightEditBetweenACorrectingResumeAndAReboot() {
+    clock.setPhysical(true);
+    clock.enableRawClock();
+    List<Change> changes = List.of(Change.NONE, Change.STEP, Change.RESUME, Change.BOOT);
+
+    assertThat(runHistory(new History(changes, -ERROR_MILLIS, true))).containsOnly(0L);
+    assertThat(runHistory(new History(changes, ERROR_MILLIS, true))).containsOnly(0L);
+  }
+
   private List<String> listViolations(Predicate<History> isSelected) {
     clock.setPhysical(true);
     clock.enableRawClock();
