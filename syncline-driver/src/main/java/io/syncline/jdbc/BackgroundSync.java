@@ -126,6 +126,7 @@ final class BackgroundSync implements AutoCloseable {
       listeners.postProgress(progress);
       if (progress.phase() == SyncProgress.Phase.PUSH) {
         listeners.postConflictCheck(conflicts); // A seal lists the edits that had already lost.
+        ownRows.requestCheck();
       }
     }
 

@@ -159,6 +159,7 @@ final class SyncCommand extends SiteCommand {
     ComparisonResult comparison = Futures.awaitResult(device.awaitComparison());
     boolean canChangeViolations =
         result.pulledEditCount() > 0
+            || result.pushedEditCount() > 0
             || result.isSnapshotLoaded()
             || result.schemaVersion() != result.initialSchemaVersion()
             || !comparison.warnings().isEmpty();
@@ -172,7 +173,9 @@ final class SyncCommand extends SiteCommand {
       warningPrinter.accept(
           "this site has not compared all its rows with a depot for a week, because "
               + comparison.postponement()
-              + "; run 'syncline compare' later");
+              + (result.schemaVersion() < site.getControlStore().getView().getSchemaVersion()
+                  ? "; comparisons resume once it has the fleet's schema version, so raise any pin"
+                  : "; run 'syncline compare' later"));
     }
     return comparison.problem() == null;
   }
@@ -310,6 +313,9 @@ final class SyncCommand extends SiteCommand {
     @Override
     public void onProgress(SyncProgress progress) {
       lastProgress.set(progress);
+      if (progress.phase() == SyncProgress.Phase.PUSH) {
+        ownRows.requestCheck();
+      }
     }
 
     @Override

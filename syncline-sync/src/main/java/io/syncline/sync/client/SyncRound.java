@@ -9,9 +9,11 @@ import io.syncline.sync.bootstrap.SnapshotCatchUp;
 import io.syncline.sync.control.PartitionRecords;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
+import io.syncline.sync.protocol.BatchArrivals;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.OwnEntryResolver;
+import io.syncline.sync.protocol.wire.Arrival;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.Futures;
@@ -153,6 +155,9 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
             .thenCombine(
                 services.getClockRecorder().readHelloFields(),
                 (created, fields) -> created.mergeFrom(fields))
+            .thenCombine(
+                services.getReplica().submit(BatchArrivals::listQueries),
+                Hello.Builder::addAllReceiptQueries)
             .thenCompose(created -> rebuild.readState().thenApply(unused -> created));
     services
         .getReplica()
@@ -168,6 +173,16 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   public CompletableFuture<SyncResult> startSession(OutboundHandshake.Agreement agreement) {
     listener.onConnect();
     needsLongerLog = false;
+    List<Arrival> arrivals = agreement.welcome().getArrivalsList();
+    if (!arrivals.isEmpty()) {
+      agreement
+          .link()
+          .continueWith(
+              services
+                  .getReplica()
+                  .execute(replica -> BatchArrivals.storeArrivals(replica, arrivals)),
+              unused -> {});
+    }
     if (Objects.requireNonNull(initialSchema).latestVersion() > initialSignedVersion) {
       agreement
           .link()
