@@ -57,6 +57,19 @@ public final class SealedBatches {
         CREATE INDEX _syncline_sealed_receipt ON _syncline_sealed(receipt_stream, receipt_offset)""");
   }
 
+  /**
+   * Returns whether {@code other} has applied the batches that this file has sealed and deleted
+   * since. The last of them counts as applied if it is outside {@code subscription}.
+   */
+  public boolean areDeletedBatchesApplied(
+      AppliedBatches other, int siteId, Subscription subscription) {
+    Optional<BatchHeader> first = listBatches(0, 1).stream().map(Batch::header).findFirst();
+    return !subscription.contains(
+            first.map(BatchHeader::getPredecessorPartitionId).orElseGet(this::getHeadPartitionId))
+        || other.isChainApplied(
+            siteId, first.map(BatchHeader::getPredecessorHead).orElseGet(this::getChainHead));
+  }
+
   public ChainHead getChainHead() {
     return new ChainHead(
         metadata.getLong("head_sequence"),

@@ -89,6 +89,25 @@ public record DeferredEditMarker(
         && schema.findDrift().isEmpty();
   }
 
+  /**
+   * Returns whether {@code target} lacks an earlier batch of the site, which the directory lacks
+   * too.
+   */
+  public boolean lacksPredecessor(Replica target) {
+    Path file = directory.resolve(target.getDatabase().getFile().getFileName());
+    if (!Files.exists(file)) {
+      return false;
+    }
+    boolean[] isLacking = {false};
+    SalvageReport.tryStep(
+        () -> {
+          try (Database previous = Database.openReadOnly(file)) {
+            isLacking[0] = MissingRowDetector.isPredecessorMissing(previous, target);
+          }
+        });
+    return isLacking[0];
+  }
+
   private boolean isIncompatible(ReplicaSchema schema) {
     return rejectedHash != 0 && schema.getSchemaHash(schemaVersion) == rejectedHash;
   }

@@ -4,8 +4,11 @@ import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.AwaitedWrites;
+import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.outbox.EditCursor;
@@ -33,6 +36,13 @@ record MissingRowDetector(Replica previous, Replica target) {
     return !hasAllBatches
         && (new AwaitedWrites(target.getDatabase()).hasBatchAwaitingRow(target.getSiteId())
             || hasUnsealedUpdateOfMissingRow());
+  }
+
+  /** Returns whether {@code target} lacks a batch of the site that {@code previous} has deleted. */
+  static boolean isPredecessorMissing(Database previous, Replica target) {
+    return !new SealedBatches(previous)
+        .areDeletedBatchesApplied(
+            new AppliedBatches(target.getDatabase()), target.getSiteId(), target.getSubscription());
   }
 
   private boolean hasUnsealedUpdateOfMissingRow() {

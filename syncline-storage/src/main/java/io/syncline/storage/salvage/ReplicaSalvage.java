@@ -236,7 +236,8 @@ public final class ReplicaSalvage {
         && copySchema.getVersion() > targetSchema.getLatestVersion()) {
       // A restore of headquarters is also the remedy for a forked chain of migrations.
       deferEdits();
-    } else if (!tryMigrateTarget(target.getSiteId() != Migration.AUTHOR_SITE_ID)) {
+    } else if (!tryMigrateTarget(target.getSiteId() != Migration.AUTHOR_SITE_ID)
+        || !tryApplyPredecessors(logReplay)) {
       deferEdits();
     } else {
       boolean isCopyNewer = hasCopyAllBatches();
@@ -257,6 +258,16 @@ public final class ReplicaSalvage {
           () ->
               new Conflicts(database).copyAttachedEntries(targetSchema.getCatalog(), isCopyNewer));
     }
+  }
+
+  /** Returns false if the site's batches would show without earlier ones that it has deleted. */
+  private boolean tryApplyPredecessors(Consumer<Replica> logReplay) {
+    if (copy.isAnyDamaged("_syncline_sealed")
+        || !MissingRowDetector.isPredecessorMissing(copy.getDatabase(), target)) {
+      return true;
+    }
+    SalvageReport.tryStep(() -> logReplay.accept(target));
+    return !MissingRowDetector.isPredecessorMissing(copy.getDatabase(), target);
   }
 
   /** Returns whether the copy has certainly applied every batch that the target has. */

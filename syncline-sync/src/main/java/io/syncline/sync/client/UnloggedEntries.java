@@ -1,9 +1,6 @@
 package io.syncline.sync.client;
 
 import io.syncline.core.SynclineException;
-import io.syncline.core.batch.Batch;
-import io.syncline.core.batch.BatchHeader;
-import io.syncline.core.batch.ChainHead;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.pages.sqlite.Database;
@@ -13,7 +10,6 @@ import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.BatchClockRanges;
 import io.syncline.storage.batch.MissingWriteDetector;
 import io.syncline.storage.batch.QuarantinedBatchStore;
-import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.collection.BatchReconstruction;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
@@ -29,7 +25,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -155,14 +150,9 @@ final class UnloggedEntries {
     AppliedBatches applied = new AppliedBatches(snapshot);
     AppliedBatches local = new AppliedBatches(replica.getDatabase());
     int ownSiteId = replica.getSiteId();
-    SealedBatches sealed = replica.getSealedBatches();
-    Optional<BatchHeader> first = sealed.listBatches(0, 1).stream().map(Batch::header).findFirst();
-    ChainHead lastDeletedHead =
-        first.map(BatchHeader::getPredecessorHead).orElseGet(sealed::getChainHead);
-    int partitionId =
-        first.map(BatchHeader::getPredecessorPartitionId).orElseGet(sealed::getHeadPartitionId);
-    return (!replica.getSubscription().contains(partitionId)
-            || applied.isChainApplied(ownSiteId, lastDeletedHead))
+    return replica
+            .getSealedBatches()
+            .areDeletedBatchesApplied(applied, ownSiteId, replica.getSubscription())
         && local.getMaxClocks().keySet().stream()
             .filter(siteId -> siteId != ownSiteId || local.findForkClock(ownSiteId) != 0)
             .allMatch(siteId -> local.isChainProvenIn(applied, siteId));

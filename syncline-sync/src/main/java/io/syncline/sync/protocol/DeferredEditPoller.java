@@ -30,8 +30,10 @@ final class DeferredEditPoller {
 
   /**
    * Returns whether it may have sealed a batch. After a failure, the next connection tries again.
+   *
+   * @param hasPulled until then, a device's edits wait for its earlier batches
    */
-  boolean transferDueEdits(Replica replica, Runnable clockCheck) {
+  boolean transferDueEdits(Replica replica, boolean hasPulled, Runnable clockCheck) {
     try {
       if (pendingEdits == null) {
         pendingEdits = new ArrayList<>();
@@ -39,7 +41,14 @@ final class DeferredEditPoller {
       }
 
       List<DeferredEditMarker> dueEdits =
-          pendingEdits.stream().filter(edits -> edits.isDue(replica.getSchema())).toList();
+          pendingEdits.stream()
+              .filter(edits -> edits.isDue(replica.getSchema()))
+              .filter(
+                  edits ->
+                      hasPulled
+                          || site.getIdentity().role().isDepot()
+                          || !edits.lacksPredecessor(replica))
+              .toList();
       pendingEdits.removeAll(dueEdits);
       for (DeferredEditMarker edits : dueEdits) {
         try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {

@@ -40,6 +40,7 @@ final class PushReader {
   private final Deque<Batch> unreadBatches = new ArrayDeque<>();
   private ChainHead listedHead = ChainHead.EMPTY;
   private List<RestampedRange> sentRanges = List.of();
+  private volatile boolean hasPulled;
   private boolean isGroupContinued;
   private long listedByteCount;
   private long sealedOutboxSequence = -1;
@@ -76,7 +77,7 @@ final class PushReader {
    */
   Page readPage(Replica replica, boolean seals, boolean listsAlways, long maxByteCount) {
     boolean hasSealed = seals && sealNewEdits(replica, !listsAlways);
-    hasSealed |= seals && deferredEdits.transferDueEdits(replica, clockCheck);
+    hasSealed |= seals && deferredEdits.transferDueEdits(replica, hasPulled, clockCheck);
     if ((hasSealed || listsAlways) && !replica.getSealedBatches().canContain(listedHead)) {
       throw Link.createUnreachableError("data.db was restored during the connection");
     }
@@ -96,6 +97,11 @@ final class PushReader {
         pushes,
         listedByteCount,
         deferredEdits.hasPendingEdits() || !new RekeyedRows(replica.getDatabase()).isEmpty());
+  }
+
+  /** Records the end of the connection's first pull. Any thread may call it. */
+  void recordPull() {
+    hasPulled = true;
   }
 
   /** The ranges reach the depot no later than the batches that they describe. */

@@ -114,6 +114,7 @@ public final class PushSender {
 
   /** Calls {@link #pushNewEdits} if the last read found that a pull can add edits to the outbox. */
   public void pushDeferredEdits() {
+    reader.recordPull();
     if (hasDeferredEdits) {
       pushNewEdits();
     }
