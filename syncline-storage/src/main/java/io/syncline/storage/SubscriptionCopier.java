@@ -164,6 +164,7 @@ public final class SubscriptionCopier {
               "the snapshot has only the partitions %s, and this site needs %s; write the snapshot on a depot",
               held, subscription));
     }
+    ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
     Path copyFile = Path.of(snapshotFile + ".restricted");
     DatabaseFiles.deleteDatabase(copyFile);
     try {
