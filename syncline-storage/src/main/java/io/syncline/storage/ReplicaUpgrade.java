@@ -130,6 +130,7 @@ final class ReplicaUpgrade {
     if (schema.findDrift().isEmpty()) {
       schema.reinstallCapture();
     }
+    new MaskedWrites(database).recordRowClocks(schema);
     if (version <= 2) {
       new ConvertedKeyRepair(database, schema.getCatalog()).resealBatches(clock.getEpochMillis());
     }

@@ -1,15 +1,24 @@
 package io.syncline.storage.batch;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.ShadowFiles;
+import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Metadata;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -70,6 +79,96 @@ public final class MaskedWrites {
           .sorted(Comparator.comparingInt(batch -> batch.header().schemaVersion()))
           .forEach(batch -> recordBatch(batch, migrations));
     }
+  }
+
+  /**
+   * Records the DELETEs and late INSERTs that a release without this table has merged, as far as
+   * the row clocks of the replica and its shadows have them. Call it when the file is converted.
+   */
+  public void recordRowClocks(ReplicaSchema schema) {
+    List<Integer> versions = new LateEditQueue(database).listVersions();
+    // The oldest is last, because a DELETE that is late for one version is new for earlier ones.
+    for (int version : versions.stream().sorted(Comparator.reverseOrder()).toList()) {
+      if (version <= schema.getVersion()) {
+        try {
+          recordRowClocks(schema, schema.findMigration(version).orElseThrow());
+        } catch (StorageException | MalformedDataException e) {
+          // The corrector closes a corrupt shadow, and a corrupt replica is replaced.
+          if (e instanceof StorageException error && !error.isCorrupt()) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  private void recordRowClocks(ReplicaSchema schema, Migration migration) {
+    for (int tableId : listTableIds(migration)) {
+      new RowClocks(database)
+          .forEachClock(
+              schema.getCatalog().getTable(tableId),
+              clock -> recordLiveClock(migration, tableId, clock));
+    }
+    Path shadowFile = new ShadowFiles(schema).getFile(migration);
+    if (Files.exists(shadowFile)) {
+      Catalog previous =
+          schema.findMigration(migration.getVersion() - 1).orElseThrow().getCatalog();
+      try (Database shadow = Database.openReadOnly(shadowFile)) {
+        for (Table table : previous.getLiveTables()) {
+          if (migration.getResidualEffects().findTableUse(table.getId()).isPresent()) {
+            new RowClocks(shadow)
+                .forEachClock(table, clock -> recordShadowClock(migration, table.getId(), clock));
+          }
+        }
+      }
+    }
+  }
+
+  private void recordLiveClock(Migration migration, int tableId, RowState clock) {
+    Timestamp deleteTime = clock.deleteTime();
+    if (deleteTime != null
+        && isEditAfter(migration, deleteTime)
+        && !hasOlderVersion(migration, deleteTime)) {
+      insertWrite(tableId, clock.key(), new Cell(DELETE_COLUMN_ID, deleteTime, Value.NULL));
+    }
+    Timestamp insertTime = clock.insertTime();
+    if (insertTime != null
+        && isEditAfter(migration, insertTime)
+        && hasOlderVersion(migration, insertTime)) {
+      recordLateInsert(migration, tableId, clock); // The shadow lacks the queued edits.
+    }
+  }
+
+  /** A DELETE in the shadow is late, also if the replica has forgotten its schema version. */
+  private void recordShadowClock(Migration migration, int tableId, RowState clock) {
+    recordLateInsert(migration, tableId, clock);
+    Timestamp time = clock.deleteTime();
+    if (time != null && isEditAfter(migration, time)) {
+      database.execute(
+          "DELETE FROM _syncline_masked_write WHERE table_id = ? AND column_id = ? AND row_key = ? AND clock = ? AND site_id = ?",
+          tableId,
+          DELETE_COLUMN_ID,
+          clock.key().getBytes(),
+          time.clock(),
+          time.siteId());
+    }
+  }
+
+  private void recordLateInsert(Migration migration, int tableId, RowState clock) {
+    Timestamp time = clock.isVisible() ? clock.insertTime() : null;
+    if (time != null && time.clock() > migration.getResidualEffects().clock()) {
+      insertWrite(tableId, clock.key(), new Cell(LATE_INSERT_COLUMN_ID, time, Value.NULL));
+    }
+  }
+
+  private static boolean isEditAfter(Migration migration, Timestamp time) {
+    return time.clock() > migration.getResidualEffects().clock()
+        && !Migration.isReservedSiteId(time.siteId());
+  }
+
+  private boolean hasOlderVersion(Migration migration, Timestamp time) {
+    return new LateEditQueue(database).findVersion(time).orElse(Integer.MAX_VALUE)
+        < migration.getVersion();
   }
 
   /** Every write on the new schema of a migration follows that migration's clock. */
