@@ -8,4 +8,4 @@
 
 **Fix.** `MigratingLoad` runs `PartitionRemoval` on the old schema, before the migrations and in their transaction. No local trigger sees a migration's effect on a partition that the site leaves.
 
-**Tests.** `tests/system/partitions/removal_with_key_change_deletes_draft.py`.
+**Tests.** `tests/system/partitions/removal_with_key_change_deletes_draft.py`, `PartitionRemovalTest`.

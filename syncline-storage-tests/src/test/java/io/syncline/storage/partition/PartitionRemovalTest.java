@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leaving a partition updates what local triggers derive, and erases no other local row. */
 class PartitionRemovalTest extends PartitionTestBase {
@@ -109,6 +111,33 @@ class PartitionRemovalTest extends PartitionTestBase {
         .containsExactly("local_removed_local_tag");
     assertThat(queryTexts(laptop, "SELECT tag FROM local_removed_local_tag"))
         .containsExactly("manual");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE item ADD note TEXT",
+        "DELETE FROM item WHERE id > 1; UPDATE item SET price = (SELECT count(*) FROM part)",
+        "CREATE TABLE new_item(region TEXT NOT NULL, id INTEGER NOT NULL, job_id INTEGER NOT NULL, price INTEGER, PRIMARY KEY(region, id, job_id)); INSERT INTO new_item SELECT * FROM item; DROP TABLE item; ALTER TABLE new_item RENAME TO item"
+      })
+  void keepsDraftsWhenTheLoadAlsoMigrates(String migrationSql) {
+    createRows(
+        """
+        CREATE TABLE local_draft(region TEXT, body TEXT);
+        CREATE TRIGGER local_delete AFTER DELETE ON item BEGIN DELETE FROM local_draft WHERE region = old.region; END;
+        CREATE TRIGGER local_failing AFTER DELETE ON job BEGIN SELECT RAISE(ROLLBACK, 'refused'); END;
+        INSERT INTO local_draft VALUES ('north', 'kept'), ('south', 'kept')""");
+    fleet.publishMigration(migrationSql);
+    fleet.addMigrations(laptop, Subscription.of(List.of("north")));
+    laptop.applyPendingMigrations(); // As sync does. One that awaits a block stays pending.
+    changeSubscription("north");
+
+    assertThat(laptop.getSchema().getVersion()).isEqualTo(headquarters.getSchema().getVersion());
+    assertThat(listJobs(laptop)).containsExactly("north 1 open");
+    assertThat(queryTexts(laptop, "SELECT region FROM item")).containsExactly("north");
+    assertThat(queryTexts(laptop, "SELECT region FROM local_draft"))
+        .containsExactly("north", "south");
+    assertThat(queryTexts(laptop, FAILURE_SQL)).containsOnly("local_delete", "local_failing");
   }
 
   private void createRows(String localSql) {

@@ -165,15 +165,20 @@ final class PartitionedReplicas implements Clock, AutoCloseable {
 
   /** Gives {@code site} every migration, with only the blocks of its subscription. */
   void migrateSite(Replica site) {
+    addMigrations(site, getSubscription(site));
+    site.applyPendingMigrations();
+    assertThat(site.getSchema().getMigrationFailure()).isEmpty();
+  }
+
+  /** Stores every migration at {@code site}, with only the blocks of {@code subscription}. */
+  void addMigrations(Replica site, Subscription subscription) {
     for (Migration migration : migrations) {
       site.getSchema().addMigration(migration);
-      List<Hash> hashes = migration.getResidualEffects().listBlockHashes(getSubscription(site));
+      List<Hash> hashes = migration.getResidualEffects().listBlockHashes(subscription);
       new ResidualBlocks(site.getDatabase())
           .copyMissingBlocks(
               migration, hash -> Optional.of(hash).filter(hashes::contains).map(blocks::get));
     }
-    site.applyPendingMigrations();
-    assertThat(site.getSchema().getMigrationFailure()).isEmpty();
   }
 
   /** Delivers every migration and edit, and then the corrections. */
