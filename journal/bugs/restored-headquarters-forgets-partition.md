@@ -8,4 +8,6 @@
 
 **Fix.** A signed subscription also proves that its partitions exist. A partition that no laptop ever had has no rows to regain; add it again.
 
-**Test.** `tests/system/partitions/restored_headquarters_forgets_partition.py`.
+**What failed.** At first a repeated `partition add` then signed nothing, so a laptop with all partitions, which stores no other's subscription, never learned the name.
+
+**Tests.** `tests/system/partitions/restored_headquarters_forgets_partition.py`, `tests/system/partitions/regained_partition_is_unknown_to_full_copy.py`.

@@ -77,6 +77,16 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   private @Nullable String pullProblem;
   private boolean isDepotIsolated;
   private boolean isPushing;
+
+  /**
+   * Set if the depot lacks entries while a partition is to be removed, which would erase this
+   * site's copy. The session then loads no snapshot, and its report confirms the relay.
+   */
+  private boolean defersRemoval;
+
+  /** Whether this or an earlier session of the round has completed that relay. */
+  private boolean hasRelayedBeforeRemoval;
+
   private boolean isReporting;
   private boolean hasRetriedDeferredEdits;
 
@@ -112,6 +122,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     ClientSession previous = round.getSession();
     if (previous != null) {
       historyFetcher.continueFrom(previous.historyFetcher);
+      hasRelayedBeforeRemoval = previous.hasRelayedBeforeRemoval;
     }
     if (!round.isWatching()) {
       historyFetcher.setPullRestarter(this::tryRestartPull);
@@ -134,8 +145,13 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   CompletableFuture<Status> start() {
     link.setListener(this);
     startPush();
-    relaySender.sendIntervals(listRelayedIntervals());
-    if (agreement.welcome().hasSnapshotVersion()) {
+    List<Interval> relayedIntervals = listRelayedIntervals();
+    defersRemoval =
+        !relayedIntervals.isEmpty() && round.hasRemovedPartition() && !hasRelayedBeforeRemoval;
+    relaySender.sendIntervals(relayedIntervals);
+    if (defersRemoval && agreement.welcome().hasSnapshotVersion()) {
+      finishPull();
+    } else if (agreement.welcome().hasSnapshotVersion()) {
       pullState = PullState.MERGING;
       link.continueWith(
           pushEnd
@@ -393,8 +409,10 @@ final class ClientSession implements Link.Listener, PushSender.Target {
               .thenCompose(unused -> historyFetcher.applyLateBatches())
               .thenCompose(
                   unused ->
-                      round.finishPull(
-                          link, historyFetcher.needsSnapshot(), this::checkSealAllowed)),
+                      defersRemoval
+                          ? CompletableFuture.completedFuture(false)
+                          : round.finishPull(
+                              link, historyFetcher.needsSnapshot(), this::checkSealAllowed)),
           isSnapshotLoaded -> {
             if (isSnapshotLoaded) {
               roundEnd.completeExceptionally(new Failover.ReconnectException());
@@ -488,7 +506,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   }
 
   private void finishPull() {
-    if (pullProblem == null && round.isSubscriptionOutdated()) {
+    if (pullProblem == null && !defersRemoval && round.isSubscriptionOutdated()) {
       pullProblem =
           Text.format(
               "this site cannot gain partitions, because the subscription to %s needs a snapshot of schema version %d; raise or remove any pin, and sync again",
@@ -545,6 +563,11 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     if (pushFailure != null
         && (isPushing || status.getPendingEditCount() > 0 || round.isWatching())) {
       throw pushFailure;
+    }
+    if (defersRemoval && pullProblem == null) {
+      hasRelayedBeforeRemoval = true;
+      roundEnd.completeExceptionally(new Failover.ReconnectException());
+      return;
     }
     roundEnd.complete(
         pullProblem == null && historyFetcher.getProblem().isEmpty() && pushFailure != null

@@ -4,8 +4,10 @@ import io.syncline.core.partition.Subscription;
 import io.syncline.core.util.Text;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -23,6 +25,7 @@ public final class PartitionRecords {
           Long.MIN_VALUE, 0, Subscription.of(List.of()), Subscription.of(List.of()), 0);
 
   private final SortedSet<String> names = new TreeSet<>();
+  private final Set<String> announcedNames = new HashSet<>();
   private final Map<Integer, DeviceRecords> recordsByDeviceId = new HashMap<>();
   private final Map<Integer, Long> digestsByPartitionId = new HashMap<>();
   private long totalDigest;
@@ -77,6 +80,7 @@ public final class PartitionRecords {
     }
     PartitionRecords next = new PartitionRecords();
     next.names.addAll(names);
+    next.announcedNames.addAll(announcedNames);
     next.recordsByDeviceId.putAll(recordsByDeviceId);
     next.digestsByPartitionId.putAll(digestsByPartitionId);
     next.totalDigest = totalDigest;
@@ -90,6 +94,7 @@ public final class PartitionRecords {
         next.names.addAll(record.body().getSubscription().getPartitionNamesList());
       } else if (record.body().hasPartitionNames()) {
         next.names.addAll(record.body().getPartitionNames().getNamesList());
+        next.announcedNames.addAll(record.body().getPartitionNames().getNamesList());
         next.addDigest(FULL_COPY_ID, record.getId());
       }
     }
@@ -99,6 +104,13 @@ public final class PartitionRecords {
   /** Returns the fleet's partitions. A subscribed device knows only those that it has had. */
   public SortedSet<String> getNames() {
     return Collections.unmodifiableSortedSet(names);
+  }
+
+  /**
+   * Returns whether a record that full copies store has {@code name}, and not only a subscription.
+   */
+  public boolean isAnnounced(String name) {
+    return announcedNames.contains(name);
   }
 
   /**

@@ -52,12 +52,15 @@ public final class PartitionChecks {
     }
   }
 
-  /** Returns those of {@code names} that the fleet lacks, and fails if it cannot have them. */
+  /** Returns those of {@code names} that need a record, and fails if the fleet cannot have them. */
   static List<String> selectNewNames(List<String> names, FleetView view) {
     checkPartitioned(view);
     Set<String> allNames = new TreeSet<>(view.getPartitionRecords().getNames());
-    List<String> newNames = names.stream().filter(allNames::add).toList();
+    allNames.addAll(names);
     PartitionStore.checkNames(allNames);
-    return newNames;
+    return names.stream()
+        .distinct()
+        .filter(name -> !view.getPartitionRecords().isAnnounced(name))
+        .toList();
   }
 }
