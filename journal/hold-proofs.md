@@ -1,6 +1,6 @@
 # Limits of holds and moves
 
-Each proof shows that the promises of release 0.4.0 demand two different results of one history. The bugs stay listed, with their tests.
+Each proof shows that the promises of release 0.4.0 demand two different results of one history. An independent, model-run review has checked them, and narrowed three. The bugs stay listed, with their tests.
 
 ## Proofs
 
@@ -11,14 +11,16 @@ laptop chose would be in a row of `south`. The manual promises that a device can
 this laptop from a stolen one that backdates its UPDATE. Letting headquarters repeat the write changes only its author's name.
 
 For a laptop that holds both partitions, the [merge rules](../docs/merge-rules.md) prescribe the result: a key change is a DELETE and an INSERT, and the concurrent UPDATE is listed
-as `deleted`, with its value. Forwarding would be a new rule. It was not built.
+as `deleted`, with its value. That is a design rule and no proof: forwarding is possible there, and was not built.
 
 ### A transaction whose row is lost (hold16)
 
-A transaction T updates row r and writes x, and its author then commits U. The only INSERT of r is revoked, or on no surviving disk that syncs. U must reach every site
+A transaction T updates row r and writes x, and its author then commits U. The only INSERT of r is revoked, or lost together with the disk of T's author. U must reach every site
 without an operator (P1, P7), and not before T (P6), so T shows. Showing its UPDATE needs r: a revoked INSERT must not show (P8), and a lost one has
 values that nobody can supply. So T shows without it. Holding T for an operator breaks P7 instead, for all of that author's later work. The UPDATE stays listed as `lost_row`, and
 shows if the INSERT returns.
+
+If only the depots have lost the INSERT, the author still has the row and could supply it. That case has no proof, and no attempt.
 
 ### A lost part of a group (seed1)
 
@@ -27,13 +29,7 @@ pulled its one part, and headquarters was restored from an earlier backup. The l
 the other (P6), which no disk has. Nor can a site know that, since an offline laptop could have it. The part therefore waits for `skip`.
 
 Seed 7710093 is the same loss: a depot was cut off between the streams of one group, and then lost its disk. Of the seeds 7710000 to 7710149, only these two failed, at `61ff6af4`.
-Sending a group to another depot as one message would avoid the second, but not the first.
-
-### A dead depot below feature level 4 (hold11)
-
-A site has an old DELETE of a row, and an UPDATE whose author has collected the row's clock. Either the author had not seen the DELETE, or it has a second INSERT that only the dead depot
-received. A batch of release 0.3.0 is the same in both histories, as is everything else that the site can read; `BatchSchedulerTest.awaitsCollectedSecondInsertBelowFeatureLevel4` builds both.
-The first needs the batch to apply (P7), and the second to wait (P6). It waits. From level 4 on, the author's cut tells them apart.
+The proof covers only the first. Sending a group to another depot as one message would avoid the second, and was not tried.
 
 ### Four absent voters (hold12)
 
@@ -46,6 +42,7 @@ In a fleet of nine, the other five are a majority that shares no member with tho
 | Bug | What is known | What a fix needs |
 |---|---|---|
 | hold8, hold9, seed2 | Seed 5502033 is hold8: headquarters had a concurrent DELETE of a row whose clock the updater had collected, at level 3. The ten minutes are the margin for clock errors in the completeness time | While all depots run, causal evidence can replace that margin: a status of each depot that covers the held batch. Devices need it from their depot, in a new field. Not built |
+| hold11 | The wait of hold8 needs every depot. A first proof argued that a batch of level 3 is equal whether or not a second INSERT is on the dead depot. It failed the review, because the author's applied vector differs | The author's depot reads that vector, and must pass the evidence on. Not built |
 | hold17 | An UPDATE whose INSERT is collected is not checked against an earlier row with its key | Holding every such UPDATE until the site covers its author's cut is exact, but holds most of a long catch-up that merges in parts. Not built |
 | part12 | A restored laptop equals one that has not synced since the removal, whose edits a depot must accept. Rejecting the batch would stop the laptop's later ones | Every depot must know when the laptop completed the removal, and list later batches for release without splitting their groups. A stolen key could still backdate. Not built |
 | mig50 | A move's INSERT has every column, and nothing marks those that the author left unchanged | A mark for each cell, from the outbox's prior row. Not built |
