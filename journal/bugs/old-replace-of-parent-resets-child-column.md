@@ -1,4 +1,4 @@
-# An old application's REPLACE of a parent resets its child's added column (open, local62)
+# An old application's REPLACE of a parent reset its child's added column
 
 **Found by** an independent, model-run test of local objects, snapshots and old applications.
 
@@ -6,6 +6,11 @@
 
 **Cause.** `ResetColumns.startInsert` forgets a deleted row, and `checkForeignKeyActions` considers only added foreign keys.
 
-**Status.** No fix has been tried.
+**Fix.** On a pinned site, the DELETE of a row whose table has ON DELETE CASCADE records its added columns. If that DELETE ran inside another row's INSERT,
+`ResetColumns` gives the values to the next INSERT of its key before the same seal.
 
-**Test.** `old_replace_of_parent_resets_child_column.py`, an expected failure.
+**Rejected on paper.** Refusing the pragma would forbid adding a column to any table with a cascade.
+
+**Cost.** Such a DELETE writes one more outbox record, and its trigger tests the pin on every site.
+
+**Tests.** `OldApplicationTest`, `old_replace_of_parent_resets_child_column.py`.

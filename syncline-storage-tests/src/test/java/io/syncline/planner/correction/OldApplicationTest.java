@@ -231,6 +231,45 @@ class OldApplicationTest {
     fleet.publishMigration("PRAGMA syncline_compatible_from = 2");
   }
 
+  /** Line 2 is not saved again, and the application itself deletes the job of line 3. */
+  @ParameterizedTest
+  @ValueSource(strings = {"OFF", "ON"})
+  void replaceOfParentKeepsAddedColumnsOfReinsertedChildren(String recursesTriggers) {
+    laptop.getSchema().pinApplication(2);
+    fleet.publishMigration(
+        """
+        CREATE TABLE line(id INTEGER PRIMARY KEY, job_id REFERENCES job ON DELETE CASCADE);
+        CREATE TABLE part(name TEXT PRIMARY KEY, line_id REFERENCES line ON DELETE CASCADE)""");
+    fleet.publishMigration(
+        "PRAGMA syncline_compatible_from = 2; ALTER TABLE line ADD discount; ALTER TABLE part ADD note");
+    fleet.editRows(
+        fleet.getHeadquarters(),
+        """
+        INSERT INTO job(id) VALUES (1), (2); INSERT INTO line VALUES (1, 1, 5), (2, 1, 6), (3, 2, 7);
+        INSERT INTO part VALUES ('a', 1, 8)""");
+    fleet.syncAll();
+    try (Database client =
+        Database.open(laptop.getDatabase().getFile(), laptop.getSchema().getClock())) {
+      client.executeScript(
+          "PRAGMA foreign_keys = ON; PRAGMA recursive_triggers = " + recursesTriggers);
+      for (int saveIndex = 0; saveIndex < 2; saveIndex++) {
+        client.executeScript(
+            """
+            REPLACE INTO job(id, state) VALUES (1, 'done'); REPLACE INTO line(id, job_id) VALUES (1, 1);
+            INSERT INTO part(name, line_id) VALUES ('a', 1)""");
+      }
+      client.executeScript(
+          """
+          INSERT OR IGNORE INTO job(id) VALUES (2); DELETE FROM job WHERE id = 2;
+          INSERT INTO job(id) VALUES (2); INSERT INTO line(id, job_id) VALUES (3, 2)""");
+    }
+    laptop.sealEdits();
+    fleet.syncAll();
+
+    fleet.assertRows("SELECT id, discount FROM line ORDER BY id", "1|5", "3|NULL");
+    fleet.assertRows("SELECT note FROM part", "8");
+  }
+
   /** Release 0.4.0 published such files with the pragma, so the test sets the version itself. */
   @ParameterizedTest
   @CsvSource({"CASCADE, OFF", "CASCADE, ON", "SET NULL, OFF", "SET NULL, ON", "SET DEFAULT, OFF"})

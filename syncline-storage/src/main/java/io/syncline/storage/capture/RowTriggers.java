@@ -77,7 +77,9 @@ final class RowTriggers {
             "delete_start",
             "BEFORE DELETE",
             "",
-            appendStart(OutboxRecordKind.DELETE_START, "OLD", "")));
+            concatenateLists(
+                appendStart(OutboxRecordKind.DELETE_START, "OLD", ""),
+                DisplacedRowRecord.createDeleteAppends(table))));
     table
         .findHiddenRowidName()
         .ifPresent(

@@ -28,7 +28,8 @@ import java.util.stream.Collectors;
 /**
  * The values that unsealed REPLACE statements have reset in columns which their application does
  * not know. The new row takes them from the row with its key, or else from the first row that it
- * displaced under a UNIQUE constraint, and keeps them through a change of its key.
+ * displaced under a UNIQUE constraint, and keeps them through a change of its key. A row that a
+ * REPLACE of its parent has deleted through a cascade gets them when it is inserted again.
  */
 public final class ResetColumns {
   private record RowId(Table table, RowKey key) {}
@@ -49,6 +50,15 @@ public final class ResetColumns {
   private final Map<RowId, Reset> resets = new LinkedHashMap<>();
   private final Map<RowId, OpenInsert> openInserts = new HashMap<>();
 
+  /** The rows that were deleted during the INSERT of another row. */
+  private final Map<RowId, OpenInsert> cascadedRows = new HashMap<>();
+
+  /** The starts of the running statement's DELETEs that follow the start of an INSERT. */
+  private final List<CapturedWrite> nestedDeleteStarts = new ArrayList<>();
+
+  private final Map<RowId, Long> insertStartSequences = new HashMap<>();
+  private long statementMillis;
+
   /**
    * Examines the writes after {@code afterSequence} for the columns that were added after {@code
    * version}.
@@ -62,6 +72,7 @@ public final class ResetColumns {
       CapturedWrite previous = null;
       for (CapturedWrite write = reader.readWrite(); write != null; write = reader.readWrite()) {
         RowId row = new RowId(write.table(), write.key());
+        trackCascade(row, write);
         if (write.kind() == OutboxRecordKind.INSERT_START) {
           startInsert(row, write);
           deleteStartsByInsertedRow.remove(row);
@@ -100,8 +111,38 @@ public final class ResetColumns {
     return write.kind() == OutboxRecordKind.DELETE_END && write.hasSameRow(deleteStart);
   }
 
+  /** No application trigger runs between the start and the end of an INSERT, but cascades do. */
+  private void trackCascade(RowId row, CapturedWrite write) {
+    if (write.kind().isStart() && write.wallMillis() != statementMillis) {
+      statementMillis = write.wallMillis();
+      insertStartSequences.clear();
+      nestedDeleteStarts.clear();
+    }
+    if (write.kind() == OutboxRecordKind.INSERT_START) {
+      insertStartSequences.put(row, write.sequence());
+    } else if (write.kind() == OutboxRecordKind.DELETE_START && !insertStartSequences.isEmpty()) {
+      nestedDeleteStarts.add(write);
+    } else if (write.kind() == OutboxRecordKind.INSERT_END) {
+      long startSequence =
+          Objects.requireNonNullElse(insertStartSequences.remove(row), write.sequence());
+      RowId replacedRow = openInserts.containsKey(row) ? openInserts.get(row).source : row;
+      while (!nestedDeleteStarts.isEmpty()
+          && nestedDeleteStarts.get(nestedDeleteStarts.size() - 1).sequence() > startSequence) {
+        CapturedWrite start = nestedDeleteStarts.remove(nestedDeleteStarts.size() - 1);
+        readDisplacedRow(start, DisplacedRowRecord.DELETE_PLACEHOLDER_ID)
+            .filter(deleted -> !deleted.source.equals(replacedRow))
+            .ifPresent(deleted -> cascadedRows.put(deleted.source, deleted));
+      }
+    }
+  }
+
   private void startInsert(RowId row, CapturedWrite start) {
     List<ColumnValue> priorValues = start.priorValues();
+    OpenInsert cascadedRow = cascadedRows.remove(row);
+    if (priorValues == null && cascadedRow != null) {
+      openInserts.put(row, cascadedRow);
+      return;
+    }
     if (priorValues != null) {
       openInserts.put(row, new OpenInsert(row, selectUnknownValues(row, priorValues)));
       return;
@@ -109,16 +150,17 @@ public final class ResetColumns {
     resets.remove(row);
     openInserts.remove(row);
     if (row.table.getCellColumns().stream().anyMatch(column -> isUnknown(row.table, column))) {
-      readDisplacedRow(row.table, start.sequence())
+      readDisplacedRow(start, DisplacedRowRecord.PLACEHOLDER_ID)
           .ifPresent(insert -> openInserts.put(row, insert));
     }
   }
 
-  /** Reads the {@link DisplacedRowRecord} of the start that ends at {@code startSequence}. */
-  private Optional<OpenInsert> readDisplacedRow(Table table, long startSequence) {
-    try (RecordCursor records = new RecordCursor(database, startSequence, Long.MAX_VALUE)) {
+  /** Reads the {@link DisplacedRowRecord} with {@code placeholderId} that follows {@code start}. */
+  private Optional<OpenInsert> readDisplacedRow(CapturedWrite start, int placeholderId) {
+    Table table = start.table();
+    try (RecordCursor records = new RecordCursor(database, start.sequence(), Long.MAX_VALUE)) {
       for (; records.getKind() == OutboxRecordKind.CONTINUATION; records.advanceRow()) {
-        if (records.getId() == DisplacedRowRecord.PLACEHOLDER_ID) {
+        if (records.getId() == placeholderId) {
           List<ColumnValue> values = new ArrayList<>();
           for (int count = readInteger(records); count > 0; count--) {
             values.add(new ColumnValue(readInteger(records), records.readValue()));
