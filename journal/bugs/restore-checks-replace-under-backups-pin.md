@@ -7,6 +7,6 @@ With a backup from before an upgrade of the application, its deliberate NULL was
 
 **Cause.** The edits were carried over unchecked, and the next seal applied the backup's application version to them.
 
-**Planned fix.** An edit is checked under the version of the file that recorded it. Both files restore their reset columns before their outboxes are combined, and the result counts as checked.
+**Fix.** An edit is checked under the version of the file that recorded it. Both files restore their reset columns before their outboxes are combined, and the result counts as checked.
 
-**Tests.** `restore_sends_old_replace_reset.py`, `restore_reverts_new_applications_replace.py`.
+**Tests.** `restore_sends_old_replace_reset.py`, `restore_reverts_new_applications_replace.py`, `restore_keeps_replace_of_both_files.py`.

@@ -57,6 +57,16 @@ public final class OldApplication {
     }
   }
 
+  /**
+   * Runs {@code transfer}, which adds edits that another file has checked under its own version.
+   * This file's version applies only to its earlier edits, and to later ones.
+   */
+  public void addCheckedEdits(Catalog catalog, Runnable transfer) {
+    restoreColumns(catalog);
+    transfer.run();
+    markChecked();
+  }
+
   /** Removes the version from a copy of the file that becomes another site. */
   public void clear() {
     database.execute(

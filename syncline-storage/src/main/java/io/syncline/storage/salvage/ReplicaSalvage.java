@@ -218,6 +218,9 @@ public final class ReplicaSalvage {
                             copy.getDatabase(),
                             FileWarnings.getCopyStartMillis(copy.getDatabase()))));
     new OutboxRecovery(copy, targetSchema, report).recoverEdits(null);
+    report.tryStep(
+        "the values of added columns that an old application's REPLACE has reset",
+        () -> new OldApplication(copy.getDatabase()).restoreColumns(copySchema.getCatalog()));
     if (copy.replica().getOutbox().isEmpty()
         && !copy.isAnyDamaged("_syncline_sealed")
         && copy.replica()
@@ -250,7 +253,10 @@ public final class ReplicaSalvage {
         copyClockEventsWithoutEdits();
       }
       if (!tryDeferOutbox()) {
-        copyOutbox(/* isTargetNewer= */ false, outbox -> {});
+        new OldApplication(database)
+            .addCheckedEdits(
+                targetSchema.getCatalog(),
+                () -> copyOutbox(/* isTargetNewer= */ false, outbox -> {}));
       }
       // The target has merged the site's batches without those of other sites that preceded them.
       report.tryStep(
