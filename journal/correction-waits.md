@@ -19,7 +19,7 @@ laptops showed placeholders such as `customer_id = 0`. That lasted while headqua
   removal from the queue. If a crash or a restore lost one, a site would wait for 90 days.
 - **It counts once it is held.** On an unmigrated site it can follow an edit of headquarters that needs the very migration that waits for it.
 - **A late batch depends on the notice like on a predecessor.** Headquarters can edit a late row before it confirms it. That edit needs the
-  batch, the batch needs the notice, and the notice follows the edit, so the three form a unit.
+  batch, the batch needs the notice, and the notice follows the edit, so the three form a unit. A site with a pending migration [omits that dependency](bugs/late21-pinned-site-holds-confirmed-edit.md).
 - **A correction counts at the clock of its envelope** for later migrations, because its own clocks do not increase.
 - **The migration says whether it is confirmed.** The site's feature level would not do: 0.4.0 may have processed edits before the level rose.
 - **A waiting site holds other sites' late edits only once its own are confirmed.** Never holding them would keep a depot waiting as long as one
@@ -38,7 +38,7 @@ laptops showed placeholders such as `customer_id = 0`. That lasted while headqua
 None of these was measured.
 
 - A site with late edits stays on its version while headquarters is down, and an application that needs the new version does not open there.
-- A site that never pauses its edits of the file's tables for the time of a correction and a migration waits for up to 90 days.
+- A site that never pauses its edits of the rows and columns that the file uses for the time of a correction and a migration waits for up to 90 days.
 - On migrated sites, late edits appear only after a run of the file. So do the author's later edits of other tables.
 - A single sync that pushes late edits takes up to 20 seconds longer.
 - A waiting site reads the row clocks of the file's tables, and merges all held corrections under the migration's write lock.
@@ -50,3 +50,6 @@ None of these was measured.
 Headquarters applies a late edit before it corrects it, since a correction is computed against its live rows. Its snapshots pass that state on.
 So does the snapshot of a waiting depot, to a site that has migrated.
 A rebuild after a revocation and the replacement of a corrupt file do not wait, nor does a restored site for the own edits that it regains. These are late20 in the known issues.
+
+Three costs are open bugs: [late22](bugs/late22-writing-site-never-migrates.md), [late23](bugs/late23-snapshot-needs-headquarters.md) and
+[late24](bugs/late24-migration-needs-headquarters.md).

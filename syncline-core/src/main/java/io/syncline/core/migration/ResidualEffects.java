@@ -4,6 +4,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -119,7 +120,20 @@ public record ResidualEffects(
    * @param hasUnlistedKeys whether those rows were too many for {@code keys}, so every row counts
    */
   public record TableUse(
-      int tableId, Set<Integer> columnIds, Set<RowKey> keys, boolean hasUnlistedKeys) {}
+      int tableId, Set<Integer> columnIds, Set<RowKey> keys, boolean hasUnlistedKeys) {
+    /**
+     * Returns whether the statements miss a late UPDATE of {@code columnId} in the row {@code key}.
+     *
+     * @param table the table in the catalog of the migration
+     */
+    public boolean usesCell(Table table, RowKey key, int columnId) {
+      return hasUnlistedKeys
+          || keys.contains(key)
+          || columnIds.stream()
+              .anyMatch(
+                  usedId -> usedId == columnId || table.getLineage().dependsOn(usedId, columnId));
+    }
+  }
 
   /**
    * The value that the file left in a declared AUTOINCREMENT counter.

@@ -372,7 +372,7 @@ final class DataTracer {
     if (!copy.selection().isEmpty() || source.hasDeletedRows()) {
       target.markDeletedRows();
     }
-    if (copy.canMergeRows()
+    if ((copy.canMergeRows() && canContinueOrigin(target))
         || target.hasConflictAction("ignore")
         || target.hasConflictAction("replace")
         || (target.hasDeletedRows() && target.hasResidualRows())
@@ -382,6 +382,10 @@ final class DataTracer {
                     token.matchesAny(
                         "GROUP", "CONFLICT", "UNION", "EXCEPT", "INTERSECT", "LIMIT", "INDEXED"))) {
       footprint.addAllColumns(source);
+    } else if (copy.canMergeRows()) {
+      copy.results().stream()
+          .flatMap(result -> expandResult(result, source))
+          .forEach(result -> footprint.addReads(source, result));
     }
     Set<String> selectionNames = Expressions.findColumnNames(copy.selection());
     copy.results().stream() // A condition can name a result by its alias.

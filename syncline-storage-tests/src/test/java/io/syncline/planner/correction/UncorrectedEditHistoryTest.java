@@ -20,7 +20,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * After every merge, replay and migration of a generated history, each site but headquarters shows
@@ -123,6 +125,125 @@ class UncorrectedEditHistoryTest {
       assertThat(queryTexts(fleet.getHeadquarters(), "SELECT region FROM job"))
           .containsOnly("north");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pinnedSiteAppliesCorrectionAfterEditOfLaterVersion(
+      boolean isLateEditPulledFirst, @TempDir Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica headquarters = fleet.getHeadquarters();
+      Replica laptop = fleet.getReplicas().get(1);
+      Replica pinned = fleet.getReplicas().get(2);
+      pinned.getSchema().setPin(2);
+      fleet.publishMigration(File.BACKFILL.sql);
+      fleet.publishMigration("ALTER TABLE memo ADD title TEXT");
+      fleet.migrateSite(pinned);
+      fleet.editRows(headquarters, "INSERT INTO memo VALUES (1, 'version 3')");
+      fleet.editRows(laptop, "INSERT INTO job VALUES ('K', 1, 'new', '')");
+      correctEdits(fleet, laptop);
+      fleet.setStateListener(
+          site -> assertThat(queryTexts(site, "SELECT region FROM job")).containsOnly("north"));
+
+      fleet.pullBatches(
+          pinned,
+          batch -> (batch.header().siteId() == laptop.getSiteId()) == isLateEditPulledFirst);
+      fleet.pullBatches(pinned, batch -> true);
+
+      assertThat(queryTexts(pinned, "SELECT region FROM job WHERE code = 'K'"))
+          .containsExactly("north");
+      fleet.setStateListener(site -> {});
+      pinned.getSchema().clearPin();
+      fleet.syncAll();
+      assertThat(pinned.getStatus().quarantinedEditCount()).isZero();
+      assertThat(pinned.computeDigest()).isEqualTo(headquarters.computeDigest());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE job SET note = 'late'                   | 2
+          UPDATE job SET state = 'open'                  | 1
+          UPDATE job SET customer_id = 2                 | 1
+          UPDATE job SET code = 'K' WHERE code = 'J2'    | 1
+          DELETE FROM job WHERE code = 'J2'              | 1
+          INSERT INTO job(code, note) VALUES ('K', 'x')  | 1
+          """)
+  void onlyWritesThatTheFileUsesPostponeTheMigration(
+      String sql, int expectedVersion, @TempDir Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica sealedSite = fleet.getReplicas().get(1);
+      Replica unsealedSite = fleet.getReplicas().get(2);
+      fleet.publishMigration(
+          "CREATE TABLE state(name TEXT PRIMARY KEY); INSERT INTO state SELECT DISTINCT state FROM job;"
+              + File.BACKFILL.sql);
+      fleet.editRows(sealedSite, sql);
+      unsealedSite
+          .getDatabase()
+          .runInTransaction(() -> unsealedSite.getDatabase().executeScript(sql));
+
+      for (Replica site : List.of(sealedSite, unsealedSite)) {
+        fleet.migrateSite(site);
+        assertThat(site.getSchema().getVersion()).isEqualTo(expectedVersion);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedFailure("late22")
+  void siteMigratesWhileItKeepsWritingUsedColumn(@TempDir Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      fleet.publishMigration(File.LOOKUP.sql);
+      fleet.editRows(laptop, "UPDATE job SET state = 'open'");
+      for (String state : List.of("done", "new", "open")) {
+        correctEdits(fleet, laptop);
+        fleet.editRows(laptop, "UPDATE job SET state = '" + state + "'");
+        fleet.migrateSite(laptop);
+        fleet.pullBatches(laptop, batch -> true);
+        if (laptop.getSchema().getVersion() == 2) {
+          break;
+        }
+      }
+
+      assertThat(laptop.getSchema().getVersion()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("late24")
+  void siteWithLateEditAppliesNewerEditsWithoutHeadquarters(@TempDir Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      Replica migrated = fleet.getReplicas().get(2);
+      fleet.publishMigration(File.BACKFILL.sql);
+      fleet.migrateSite(migrated);
+      fleet.editRows(migrated, "INSERT INTO job VALUES ('M', 1, 'new', '', 'north')");
+      fleet.pushBatches(migrated);
+      fleet.editRows(laptop, "INSERT INTO job VALUES ('K', 1, 'new', '')");
+
+      fleet.migrateSite(laptop);
+      fleet.pullBatches(laptop, batch -> true);
+
+      assertThat(queryTexts(laptop, "SELECT code FROM job")).contains("K", "M");
+    }
+  }
+
+  private static CorrectionFleet createWaitingFleet(Path directory) {
+    CorrectionFleet fleet = new CorrectionFleet(directory, 3, WriterMode.SQL, SCHEMA);
+    fleet.exchangeBatches();
+    fleet.enableCorrectionWaits();
+    return fleet;
+  }
+
+  private static void correctEdits(CorrectionFleet fleet, Replica author) {
+    fleet.pushBatches(author);
+    fleet.pullBatches(fleet.getHeadquarters(), batch -> true);
+    fleet.correctLateEdits(() -> {});
+    fleet.pushBatches(fleet.getHeadquarters());
   }
 
   private void publishFile(CorrectionFleet fleet, File file, SplittableRandom random) {

@@ -193,10 +193,14 @@ public final class CorrectionConfirmations {
                 row.getHash(0)));
   }
 
+  /** Returns the versions that have a stored confirmation. */
+  List<Integer> listVersions() {
+    return database.queryList(
+        "SELECT DISTINCT version FROM _syncline_confirmation", row -> row.getInt(0));
+  }
+
   public void deleteVersions(IntPredicate isExpired) {
-    database
-        .queryList("SELECT DISTINCT version FROM _syncline_confirmation", row -> row.getInt(0))
-        .stream()
+    listVersions().stream()
         .filter(isExpired::test)
         .forEach(
             version ->

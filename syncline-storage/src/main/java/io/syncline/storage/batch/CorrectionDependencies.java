@@ -11,9 +11,12 @@ import io.syncline.storage.batch.CorrectionConfirmations.Notice;
 import io.syncline.storage.batch.Dependency.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes another site's late batch apply no earlier than its confirmation and its correction. Use an
@@ -33,9 +36,14 @@ public final class CorrectionDependencies {
   private final int siteId;
   private final long nowMillis;
   private final int maxVersion;
+
+  /** If true, a notice or an envelope can follow an edit of a version that the site lacks. */
+  private final boolean hasPendingMigration;
+
   private final CorrectionConfirmations confirmations;
   private final Map<Integer, Optional<Migration>> migrations = new HashMap<>();
   private final Map<Notice, Boolean> gapsByNotice = new HashMap<>();
+  private @Nullable Set<Hash> detachedHashes;
 
   public CorrectionDependencies(
       Database database, SchemaHistory history, int siteId, long nowMillis) {
@@ -44,6 +52,7 @@ public final class CorrectionDependencies {
     this.siteId = siteId;
     this.nowMillis = nowMillis;
     confirmations = new CorrectionConfirmations(database);
+    hasPendingMigration = history.getVersion() < history.getLatestVersion();
     maxVersion =
         siteId == Migration.AUTHOR_SITE_ID || Migration.isReservedSiteId(siteId)
             ? 0
@@ -84,7 +93,7 @@ public final class CorrectionDependencies {
       return;
     }
     // The notice can follow an edit of a row that this batch inserts, and then joins its unit.
-    if (new QuarantinedBatchStore(database).contains(notice.get().hash())) {
+    if (!hasPendingMigration && new QuarantinedBatchStore(database).contains(notice.get().hash())) {
       dependencies.add(Dependency.ofBatch(Kind.CHAIN, notice.get().hash()));
     }
     confirmations
@@ -102,9 +111,39 @@ public final class CorrectionDependencies {
                 && held.hasChainGap(Migration.AUTHOR_SITE_ID, notice.clock()));
   }
 
-  /** Returns the batches whose stored wait for a confirmation can have ended. */
+  /** Returns whether {@code batch} is a correction that applies without its held envelope. */
+  public boolean isDetachedCorrection(Batch batch) {
+    return CorrectionConfirmations.isCorrection(batch.header().siteId())
+        && getDetachedHashes().contains(batch.hash());
+  }
+
+  /** While a migration is pending, those are the confirmed corrections of the applied versions. */
+  private Set<Hash> getDetachedHashes() {
+    if (detachedHashes == null) {
+      detachedHashes = new LinkedHashSet<>();
+      if (hasPendingMigration) {
+        for (int version : confirmations.listVersions()) {
+          long noticeClock = confirmations.getLastNoticeClock(version);
+          List<Hash> hashes = confirmations.listHeldCorrections(version, noticeClock);
+          if (version <= Math.min(maxVersion, history.getVersion())
+              && !hashes.isEmpty()
+              && !new QuarantinedBatchStore(database)
+                  .hasChainGap(Migration.AUTHOR_SITE_ID, noticeClock)) {
+            detachedHashes.addAll(hashes);
+          }
+        }
+      }
+    }
+    return detachedHashes;
+  }
+
+  /** Returns the batches whose stored wait for a confirmation or an envelope can have ended. */
   public List<Batch> listUnblockedBatches() {
     List<Batch> batches = new ArrayList<>();
+    QuarantinedBatchStore held = new QuarantinedBatchStore(database);
+    getDetachedHashes()
+        .forEach(
+            hash -> held.findReplayableBatch(hash, history.getVersion()).ifPresent(batches::add));
     for (Hash awaitedHash :
         database.queryList(
             "SELECT DISTINCT predecessor FROM _syncline_held WHERE predecessor BETWEEN ? AND ?",

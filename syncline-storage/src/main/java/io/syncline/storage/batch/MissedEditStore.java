@@ -545,12 +545,10 @@ public final class MissedEditStore {
     Table table = migration.getCatalog().getTable(use.tableId());
     Timestamp insertTime = keepIfLate(included, row.insertTime());
     Timestamp deleteTime = keepIfLate(included, row.deleteTime());
-    boolean isWholeRowMissed =
-        insertTime != null || use.hasUnlistedKeys() || use.keys().contains(row.key());
     List<Cell> cells =
         row.cells().stream()
             .filter(cell -> keepIfLate(included, cell.timestamp()) != null)
-            .filter(cell -> isWholeRowMissed || isUsed(table, use, cell.columnId()))
+            .filter(cell -> insertTime != null || use.usesCell(table, row.key(), cell.columnId()))
             .toList();
     store.storeMissedEdits(
         table,
@@ -562,11 +560,6 @@ public final class MissedEditStore {
   private static @Nullable Timestamp keepIfLate(
       ResidualEffects included, @Nullable Timestamp time) {
     return time != null && included.isLate(time.siteId(), time.clock()) ? time : null;
-  }
-
-  private static boolean isUsed(Table table, TableUse use, int columnId) {
-    return use.columnIds().stream()
-        .anyMatch(usedId -> usedId == columnId || table.getLineage().dependsOn(usedId, columnId));
   }
 
   private boolean isListedAuthor(int authorId) {

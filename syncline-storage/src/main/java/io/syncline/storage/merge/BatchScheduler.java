@@ -280,7 +280,7 @@ final class BatchScheduler {
       }
       dependencies.addAll(partitions.listDependencies(batch));
     }
-    if (hasHeldBatches) {
+    if (hasHeldBatches && !corrections.isDetachedCorrection(batch)) {
       held.findCarrierHash(batch.hash())
           .ifPresent(hash -> dependencies.add(Dependency.ofBatch(Kind.CHAIN, hash)));
     }

@@ -4,6 +4,8 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.pages.sqlite.Database;
@@ -27,7 +29,7 @@ import java.util.stream.Stream;
 /**
  * Decides whether a site must postpone its next migration. It must while a table that the file uses
  * shows a late edit that headquarters has not confirmed, because the migration's rows lack that
- * edit.
+ * edit. An UPDATE counts only if the file uses its column or its row.
  */
 public final class CorrectionWait {
   private final ReplicaSchema schema;
@@ -182,7 +184,7 @@ public final class CorrectionWait {
             .filter(
                 batch ->
                     effects.isLate(batch.header().siteId(), batch.header().maxClock())
-                        && effects.usesTableOf(batch))
+                        && hasUsedWrite(migration, batch))
             .forEach(
                 batch ->
                     clocks.merge(batch.header().siteId(), batch.header().maxClock(), Math::max));
@@ -192,10 +194,7 @@ public final class CorrectionWait {
             .forEachClock(
                 table,
                 row ->
-                    Stream.concat(
-                            Stream.of(row.insertTime(), row.deleteTime())
-                                .flatMap(Stream::ofNullable),
-                            row.cells().stream().map(Cell::timestamp))
+                    streamUsedWrites(migration, table.getId(), row)
                         .filter(time -> effects.isLate(time.siteId(), time.clock()))
                         .filter(
                             time -> time.clock() <= appliedClocks.getOrDefault(time.siteId(), 0L))
@@ -204,6 +203,44 @@ public final class CorrectionWait {
       }
     }
     return clocks;
+  }
+
+  private static boolean hasUsedWrite(Migration migration, Batch batch) {
+    boolean[] isFound = {false};
+    if (migration.getResidualEffects().usesTableOf(batch)) {
+      batch.forEachRow(
+          (tableId, row) ->
+              isFound[0] |= streamUsedWrites(migration, tableId, row).findAny().isPresent());
+    }
+    return isFound[0];
+  }
+
+  /** Returns the timestamps of the writes of {@code row} that the file uses. */
+  private static Stream<Timestamp> streamUsedWrites(
+      Migration migration, int tableId, RowState row) {
+    return migration.getResidualEffects().findTableUse(tableId).isEmpty()
+        ? Stream.empty()
+        : Stream.concat(
+            Stream.of(row.insertTime(), row.deleteTime()).flatMap(Stream::ofNullable),
+            row.cells().stream()
+                .filter(cell -> isUsedCell(migration, tableId, row.key(), cell.columnId()))
+                .map(Cell::timestamp));
+  }
+
+  private static boolean isUsedWrite(Migration migration, OutboxEditor.Write write) {
+    int tableId = write.table().getId();
+    return write.operation() == OutboxEditor.Operation.UPDATE
+        ? write.values().keySet().stream()
+            .anyMatch(columnId -> isUsedCell(migration, tableId, write.key(), columnId))
+        : migration.getResidualEffects().findTableUse(tableId).isPresent();
+  }
+
+  private static boolean isUsedCell(Migration migration, int tableId, RowKey key, int columnId) {
+    return migration
+        .getResidualEffects()
+        .findTableUse(tableId)
+        .filter(use -> use.usesCell(migration.getCatalog().getTable(tableId), key, columnId))
+        .isPresent();
   }
 
   private boolean hasUnsealedLateEdit(Migration migration) {
@@ -219,10 +256,7 @@ public final class CorrectionWait {
               0,
               Long.MAX_VALUE,
               write -> {
-                if (migration
-                    .getResidualEffects()
-                    .findTableUse(write.table().getId())
-                    .isPresent()) {
+                if (isUsedWrite(migration, write)) {
                   lateOutboxSequence = lastSequence;
                 }
               });
