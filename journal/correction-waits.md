@@ -53,3 +53,5 @@ A rebuild after a revocation and the replacement of a corrupt file do not wait, 
 
 Three costs are open bugs: [late22](bugs/late22-writing-site-never-migrates.md), [late23](bugs/late23-snapshot-needs-headquarters.md) and
 [late24](bugs/late24-migration-needs-headquarters.md).
+
+With the waits, the script of corr25 passed in 7 of 7 runs. The reason was not traced and no listing code changed, so the bug stays listed, and its script may pass or fail.
