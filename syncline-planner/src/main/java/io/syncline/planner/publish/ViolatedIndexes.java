@@ -9,10 +9,12 @@ import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.Statement;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.schema.ObjectDependencies;
 import io.syncline.storage.schema.SchemaObject;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * check new rows, and for good once the file has resolved the duplicates. A query on a unique index
  * stops at the first duplicate, so no other one is declared unique. An UPDATE would also reject or
  * replace the existing duplicates, and a REPLACE that rewrites one would delete the others. Those
- * statements run unchecked, and must not add duplicates.
+ * statements, and an INSERT that reads the index, run unchecked, and must not add duplicates.
  */
 final class ViolatedIndexes {
   private final Database database;
@@ -43,6 +45,9 @@ final class ViolatedIndexes {
 
   /** Valid with {@link #dependencies}, also while {@link ConflictClauses} has renamed an index. */
   private final Map<String, String> tableNamesByIndex = new HashMap<>();
+
+  /** Valid like {@link #tableNamesByIndex}. */
+  private final Map<String, Long> rootPagesByIndex = new HashMap<>();
 
   /** The results of {@link #countDuplicates} before the unchecked statements, by index name. */
   private final Map<String, Long> duplicateCounts = new LinkedHashMap<>();
@@ -69,6 +74,7 @@ final class ViolatedIndexes {
     if (dependencies == null || !isInsert(statement)) {
       dependencies = null;
       tableNamesByIndex.clear();
+      rootPagesByIndex.clear();
       setUniqueNames(List.of());
       // The previous statement may have dropped an index whose name this one reuses.
       indexNames.removeIf(name -> SchemaObject.find(database, "index", name).isEmpty());
@@ -77,9 +83,11 @@ final class ViolatedIndexes {
       indexNames.removeAll(resolvedNames);
       resolvedNames.forEach(duplicateCounts::remove);
       declareIndexes(resolvedNames, true);
+      indexNames.forEach(name -> rootPagesByIndex.put(name, readRootPage(name)));
     }
     if (isInsert(statement) && !indexNames.isEmpty()) {
       setUniqueNames(listCheckedIndexNames(statement));
+      uncheckReadIndexes(statement);
     }
 
     if (statement.getKind().isDefinition() || statement.containsSequence("DELETE", "FROM")) {
@@ -100,6 +108,56 @@ final class ViolatedIndexes {
             name ->
                 writtenNames.contains(tableNamesByIndex.computeIfAbsent(name, this::readTableName)))
         .toList();
+  }
+
+  /** Makes each index plain through which {@code insert} reads a table that it also writes. */
+  private void uncheckReadIndexes(SqlStatement insert) {
+    if (uniqueNames.isEmpty()) {
+      return;
+    }
+    Set<Long> rootPages = findReadRootPages(insert).orElse(Set.of());
+    List<String> readNames =
+        uniqueNames.stream()
+            .filter(name -> rootPages.contains(rootPagesByIndex.get(name)))
+            .toList();
+    if (readNames.isEmpty()) {
+      return;
+    }
+    setUniqueNames(uniqueNames.stream().filter(name -> !readNames.contains(name)).toList());
+    if (findReadRootPages(insert).isEmpty()) {
+      throw new SynclineException(
+          Text.format(
+              "an INSERT reads rows that violate the UNIQUE index %s, which is also its conflict target; first resolve the duplicates that `syncline violations` lists",
+              String.join(" or ", readNames)));
+    }
+    readNames.forEach(name -> duplicateCounts.computeIfAbsent(name, this::countDuplicates));
+  }
+
+  /**
+   * Returns the b-trees that {@code insert} and its triggers read; empty if it does not compile.
+   */
+  private Optional<Set<Long>> findReadRootPages(SqlStatement insert) {
+    Set<Long> rootPages = new HashSet<>();
+    try (Statement row = database.prepare("EXPLAIN " + insert.getSql())) {
+      while (row.step()) {
+        boolean isMainDatabase = row.getInt(4) == 0;
+        if (isMainDatabase && Set.of("OpenRead", "ReopenIdx").contains(row.getString(1))) {
+          rootPages.add(row.getLong(3));
+        }
+      }
+      return Optional.of(rootPages);
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private long readRootPage(String indexName) {
+    return database.queryLong(
+        "SELECT rootpage FROM sqlite_schema WHERE type = 'index' AND name = ? COLLATE NOCASE",
+        indexName);
   }
 
   private String readTableName(String indexName) {
@@ -135,7 +193,7 @@ final class ViolatedIndexes {
           if (countDuplicates(name) > previousCount) {
             throw new SynclineException(
                 Text.format(
-                    "an UPDATE or REPLACE conflicts with the UNIQUE index %s, which SQLite cannot enforce while this site's rows violate it; first resolve the duplicates that `syncline violations` lists",
+                    "a statement conflicts with the UNIQUE index %s, which SQLite cannot enforce while this site's rows violate it; first resolve the duplicates that `syncline violations` lists",
                     name));
           }
         });

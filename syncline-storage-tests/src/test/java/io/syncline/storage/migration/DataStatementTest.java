@@ -99,6 +99,40 @@ class DataStatementTest extends TwoSiteTest {
         .containsExactly("'x'", "'x'", "'x'", "NULL", "NULL", "NULL");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO copy SELECT id, a FROM tag WHERE a = 'x'",
+        "INSERT INTO copy SELECT id, a FROM tagged WHERE a = 'x' ON CONFLICT(id) DO NOTHING",
+        "INSERT INTO copy SELECT row_number() OVER (), 'x' FROM (SELECT 'x' AS b) LEFT JOIN tag ON a = b",
+        "INSERT INTO tag SELECT id + 9, 'c' || id FROM tag WHERE a = 'x'; INSERT INTO copy SELECT id - 9, 'x' FROM tag WHERE id > 9",
+        "INSERT INTO tag VALUES (5, 'a') ON CONFLICT(a) DO NOTHING; INSERT INTO copy SELECT id, a FROM tag WHERE a = 'x' OR id = 5"
+      })
+  void insertReadsEveryDuplicate(String sql) {
+    createDuplicateTags();
+    migrateBothSites(sql);
+    assertThat(device.queryRows("SELECT id FROM copy ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO tag SELECT id + 9, 'a' FROM tag WHERE a = 'x'",
+        "INSERT INTO tag SELECT id + 9, 'c' || id FROM tag WHERE a = 'x' ON CONFLICT(a) DO NOTHING"
+      })
+  void refusesInsertThatMustReadAndCheckIndexWithDuplicates(String sql) {
+    createDuplicateTags();
+    assertThatThrownBy(() -> migrateBothSites(sql)).hasMessageContaining("UNIQUE index tag_a");
+  }
+
+  private void createDuplicateTags() {
+    migrateBothSites(
+        """
+        CREATE TABLE tag(id INTEGER PRIMARY KEY, a TEXT); CREATE TABLE copy(id INTEGER PRIMARY KEY, a);
+        CREATE VIEW tagged AS SELECT * FROM tag;
+        INSERT INTO tag VALUES (1, 'x'), (2, 'x'), (3, 'a'); CREATE UNIQUE INDEX tag_a ON tag(a)""");
+  }
+
   @Test
   void enforcesIndexOnceTheFileHasResolvedItsDuplicates() {
     migrateBothSites(
