@@ -9,13 +9,15 @@ import org.sqlite.SQLiteConnection;
 
 /**
  * Reads a file during a commit, which continues at the end of input. Arguments: the JDBC URL, the
- * file, the SQL that begins the transaction.
+ * file, the SQL that begins the transaction, and optionally its write.
  */
 public class ReadFilesInCommit {
   public static void main(String[] arguments) throws Exception {
     try (Connection connection = DriverManager.getConnection(arguments[0])) {
       connection.createStatement().executeUpdate(arguments[2]);
-      connection.createStatement().execute("INSERT INTO job VALUES (1)");
+      connection
+          .createStatement()
+          .execute(arguments.length > 3 ? arguments[3] : "INSERT INTO job VALUES (1)");
       connection
           .unwrap(SQLiteConnection.class)
           .addCommitListener(
