@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -12,6 +13,16 @@ import org.junit.jupiter.api.io.TempDir;
 class LargeValueTest {
   @Test
   void storesPhotosTwiceDuringSeal(@TempDir Path directory) throws Exception {
+    checkPhotoStorage(directory, /* awaitsBackup= */ false);
+  }
+
+  @Test
+  @Tag("full")
+  void storesPhotosTwiceAfterOutboxBackup(@TempDir Path directory) throws Exception {
+    checkPhotoStorage(directory, /* awaitsBackup= */ true);
+  }
+
+  private static void checkPhotoStorage(Path directory, boolean awaitsBackup) throws Exception {
     try (TestFleet fleet =
             new TestFleet(directory, "CREATE TABLE photo(id INTEGER PRIMARY KEY, image BLOB)");
         Syncline site = Syncline.open(fleet.joinDevice("a"));
@@ -23,6 +34,11 @@ class LargeValueTest {
         while (TestFleet.queryColumn(connection, hasCommitPointSql).isEmpty()) {
           Thread.sleep(20);
         }
+      }
+      String hasBackupSql =
+          "SELECT 1 FROM _syncline_outbox_backup WHERE sequence = (SELECT max(sequence) FROM _syncline_outbox)";
+      while (awaitsBackup && TestFleet.queryColumn(connection, hasBackupSql).isEmpty()) {
+        Thread.sleep(20);
       }
 
       site.syncOnce().get();

@@ -12,7 +12,9 @@ import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -39,14 +41,20 @@ public final class OutboxBackup {
       IntStream.range(0, SLOT_COUNT)
           .mapToObj(index -> "ifnull(octet_length(v" + index + "), 0)")
           .collect(Collectors.joining("+"));
+
+  /** Binds a range of sequences, {@code omitted_slots}, and each slot's reference or NULL. */
   private static final String COPY_SQL =
       Text.format(
           """
-          REPLACE INTO %s SELECT record.sequence, 0, clock, schema_version, operation, %s
+          REPLACE INTO %s SELECT record.sequence, ?3, clock, schema_version, operation, %s
           FROM _syncline_outbox AS record CROSS JOIN _syncline_commit_point AS point
-          WHERE record.sequence > ? AND record.sequence <= ? AND point.sequence = (
+          WHERE record.sequence > ?1 AND record.sequence <= ?2 AND point.sequence = (
             SELECT max(sequence) FROM _syncline_commit_point WHERE sequence < record.sequence)""",
-          TABLE, OutboxSql.listSlots(SLOT_COUNT));
+          TABLE,
+          IntStream.range(0, SLOT_COUNT)
+              .mapToObj(index -> Text.format("ifnull(?%d, v%d)", index + 4, index))
+              .collect(Collectors.joining(",")));
+
   private static final String SCHEMA_VERSION_SQL =
       "SELECT schema_version FROM _syncline_commit_point ORDER BY sequence DESC";
 
@@ -169,15 +177,18 @@ public final class OutboxBackup {
       return maxSequence;
     }
     long lastSequence = headers.get(headers.size() - 1).sequence;
-    database.execute(COPY_SQL, afterSequence, lastSequence);
+    long copiedSequence = afterSequence;
     // A start record keeps its key, whatever its size.
     boolean isInStart = true;
     for (RecordHeader header : headers) {
       isInStart = header.kind == OutboxRecordKind.CONTINUATION ? isInStart : header.kind.isStart();
       if (!isInStart && header.byteCount > MAX_COPIED_CELL_BYTES) {
-        omitLargeCells(header.sequence);
+        copyRange(copiedSequence, header.sequence - 1, Map.of());
+        copyRange(header.sequence - 1, header.sequence, computeReferences(header.sequence));
+        copiedSequence = header.sequence;
       }
     }
+    copyRange(copiedSequence, lastSequence, Map.of());
     return lastSequence;
   }
 
@@ -202,22 +213,36 @@ public final class OutboxBackup {
     return headers;
   }
 
-  private void omitLargeCells(long sequence) {
+  /** An omitted cell is never written, because its freed pages would stay in the file. */
+  private void copyRange(
+      long afterSequence, long lastSequence, Map<Integer, Value> referencesBySlot) {
+    int omittedSlots = referencesBySlot.keySet().stream().mapToInt(index -> 1 << index).sum();
+    List<Object> parameters = new ArrayList<>(List.of(afterSequence, lastSequence, omittedSlots));
     for (int slotIndex = 0; slotIndex < SLOT_COUNT; slotIndex++) {
-      String update =
-          Text.format(
-              "UPDATE %s SET v%2$d = ?, omitted_slots = omitted_slots | (1 << %2$d) WHERE sequence = ?",
-              TABLE, slotIndex);
+      parameters.add(referencesBySlot.getOrDefault(slotIndex, Value.NULL));
+    }
+    database.execute(COPY_SQL, parameters.toArray());
+  }
+
+  /**
+   * Returns references to a record's large cells by slot, or none for an earlier schema version.
+   */
+  private Map<Integer, Value> computeReferences(long sequence) {
+    Map<Integer, Value> referencesBySlot = new HashMap<>();
+    for (int slotIndex : IntStream.range(0, SLOT_COUNT).toArray()) {
       database
           .queryFirst(
               Text.format(
-                  "SELECT v%2$d FROM %s WHERE sequence = ? AND octet_length(v%2$d) > ? AND schema_version = (%3$s)",
-                  TABLE, slotIndex, SCHEMA_VERSION_SQL),
+                  """
+                  SELECT v%2$d FROM %s WHERE sequence = ?1 AND octet_length(v%2$d) > ?2 AND (%3$s) = (
+                    SELECT schema_version FROM _syncline_commit_point WHERE sequence < ?1 ORDER BY sequence DESC)""",
+                  OutboxSql.TABLE, slotIndex, SCHEMA_VERSION_SQL),
               row -> computeReference((Value.BytesValue) row.getValue(0)),
               sequence,
               MAX_COPIED_CELL_BYTES)
-          .ifPresent(reference -> database.execute(update, reference, sequence));
+          .ifPresent(reference -> referencesBySlot.put(slotIndex, reference));
     }
+    return referencesBySlot;
   }
 
   private long getCopiedSequence() {
