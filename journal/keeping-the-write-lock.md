@@ -16,5 +16,5 @@ It repeats SQLite's read locks on the database and the wal-index too. Without th
 **Cost.** Six more system calls for each write transaction of an embedding process, which also loads JNA when it opens a site. The automatic checkpoint of a driver's commit
 now delays other writers. A `cache_spill` that the application sets lasts only until the driver changes it. None of this was measured.
 
-**What remains** (open1). A downgrade is safe only if this connection holds the lock, and sqlite-jdbc does not expose `sqlite3_txn_state`. So `VACUUM`, and a deferred transaction beside TEMP or an attached database, only detect a loss.
+**What remains** (open1). A downgrade is safe only if this connection holds the lock, and sqlite-jdbc does not expose `sqlite3_txn_state`. So `VACUUM`, and a deferred transaction that [changes no row](bugs/closed-descriptor-in-deferred-ddl.md) or runs beside TEMP or an attached database, only detect a loss.
 macOS has such locks too, but nothing here could run them. A background checkpoint holds no write lock and is not covered.

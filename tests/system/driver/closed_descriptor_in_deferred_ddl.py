@@ -12,7 +12,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, SetupError, check_equal, run_scenario
+from fleet import Fleet, SetupError, check_open_promise, check_true, run_scenario
 from support.java_clients import get_java_command
 
 INSERT_SQL = "INSERT INTO job VALUES (2)"
@@ -31,7 +31,7 @@ def insert_during_ddl_commit(fleet: Fleet, is_control: bool) -> None:
     )
     pipe = subprocess.PIPE
     with fleet.open_database("hq") as other:
-        other.execute("SELECT 1 FROM job").fetchall()
+        other.execute("CREATE TABLE local_note(body)")  # With an empty WAL, SQLite would notice the other commit.
         with subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as application:
             if application.stdout.readline() != "ready\n":
                 raise SetupError(application.stderr.read())
@@ -42,7 +42,10 @@ def insert_during_ddl_commit(fleet: Fleet, is_control: bool) -> None:
             _, error_text = application.communicate(timeout=120)
         if not is_confirmed:
             other.executescript(f"PRAGMA busy_timeout = 60000; {INSERT_SQL}")
-    check_equal(fleet.query_rows("hq", "SELECT id FROM job"), [(2,)], f"jobs (application: {error_text[:200]})")
+    rows = fleet.query_rows("hq", "SELECT id FROM job")
+    if rows != [(2,)]:
+        check_true("may or may not be stored" in error_text, f"the driver fails: {error_text}")
+    check_open_promise(rows == [(2,)], f"the other process's commit is lost: {rows=}")
 
 
 run_scenario(insert_during_ddl_commit)

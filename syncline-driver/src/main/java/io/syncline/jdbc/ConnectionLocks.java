@@ -5,6 +5,7 @@ import io.syncline.pages.file.LockMonitor;
 import io.syncline.pages.file.WriteLockKeeper;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientConnectionException;
+import org.sqlite.core.DB;
 
 /**
  * Closes a connection whose files were replaced, or whose transaction or query lost its locks. A
@@ -36,13 +37,22 @@ final class ConnectionLocks {
     keeper = new WriteLockKeeper(monitor);
   }
 
-  /** Call before a write or commit, if the connection certainly holds the write lock. */
+  /**
+   * Call before a write or commit, if the connection certainly holds the write lock unless another
+   * thread has closed it. sqlite-jdbc closes it under the monitor of its {@link DB}.
+   */
   void keepWriteLock() throws SQLException {
-    if (!keeper.isKept()) {
+    DB database = connection.getDatabase();
+    synchronized (database) {
+      if (database.isClosed()) {
+        throw new SQLException("database connection closed");
+      } else if (keeper.isKept()) {
+        return;
+      }
       keeper.keepLock();
-      checkWrite();
-      setSpilling(keeper.isKept());
     }
+    checkWrite();
+    setSpilling(keeper.isKept());
   }
 
   /** Call before a write of a transaction that may not hold the write lock yet. */
@@ -54,9 +64,11 @@ final class ConnectionLocks {
     return keeper.isKept();
   }
 
-  /** Call once the transaction has ended. */
+  /** Call once the transaction has ended or the connection has closed, from any thread. */
   void releaseWriteLock() {
-    keeper.releaseLock();
+    synchronized (connection.getDatabase()) {
+      keeper.releaseLock();
+    }
   }
 
   /** No lock check precedes a spill of changed pages to the WAL, so it needs a kept write lock. */

@@ -7,6 +7,7 @@ import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlSyntaxException;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
+import io.syncline.core.sql.Token;
 import io.syncline.core.util.Text;
 import io.syncline.jdbc.CheckedSql.Access;
 import io.syncline.storage.capture.Capture;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Classifies an application's SQL, and refuses what would damage the replica. */
@@ -86,12 +88,21 @@ final class StatementGuard {
     return foldedSql.contains("from") ? Access.READ : Access.NONE;
   }
 
+  /** SQLite accepts the name of a schema in any quotes, including those of a string. */
+  private static boolean hasTempQualifier(List<Token> tokens) {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(
+            index ->
+                tokens.get(index).matches(".")
+                    && SqlText.isSameName(tokens.get(index - 1).getName(), "temp"));
+  }
+
   private CheckedSql checkStatement(SqlStatement statement) throws SQLException {
     String sql = statement.getSql();
     if (statement.getTokens().get(0).matches("ATTACH")
         || statement.containsSequence("CREATE", "TEMP")
         || statement.containsSequence("CREATE", "TEMPORARY")
-        || statement.containsSequence("temp", ".")) {
+        || hasTempQualifier(statement.getTokens())) {
       otherDatabaseListener.run();
     }
     boolean isExplain = statement.getTokens().get(0).matches("EXPLAIN");

@@ -35,6 +35,12 @@ final class TransactionControl {
       SELECT (SELECT max(sequence) FROM _syncline_commit_point), 0, 0 FROM repetition WHERE true
       ON CONFLICT DO UPDATE SET clock = clock""";
 
+  /** Returns no row if only the main database has tables in which a statement can change rows. */
+  private static final String SELECT_OTHER_TARGETS_SQL =
+      """
+      SELECT name FROM sqlite_temp_schema WHERE type = 'table'
+      UNION ALL SELECT name FROM pragma_database_list WHERE name NOT IN ('main', 'temp')""";
+
   private final SynclineConnection connection;
   private final DB database;
   private final SafeStmtPtr beginStatement;
@@ -155,13 +161,13 @@ final class TransactionControl {
   /** Runs one statement inside the transaction that it needs. A write must run to its end. */
   <T> T runStatement(CheckedSql sql, SqlCall<T> statement) throws SQLException {
     Access access = sql.access();
-    if (access == Access.NONE || access == Access.UTILITY) {
-      return statement.call();
-    } else if (access == Access.READ && isAutoCommit) {
-      locks.checkQuery(isTransactionExpected);
-      return statement.call();
-    }
     try {
+      if (access == Access.NONE || access == Access.UTILITY) {
+        return statement.call();
+      } else if (access == Access.READ && isAutoCommit) {
+        locks.checkQuery(isTransactionExpected);
+        return statement.call();
+      }
       return runInTransaction(sql, statement);
     } catch (SQLException | RuntimeException | Error e) {
       if (locks.isWriteLockKept() && !database.isClosed() && !isInTransaction()) {
@@ -298,7 +304,9 @@ final class TransactionControl {
     if (isTransactionExpected
         && sql.access() == Access.WRITE
         && !hasOtherDatabase
-        && database.total_changes() != changeCount) {
+        && !locks.isWriteLockKept()
+        && database.total_changes() != changeCount
+        && connection.queryTexts(SELECT_OTHER_TARGETS_SQL).isEmpty()) {
       locks.keepWriteLock();
     }
     return result;

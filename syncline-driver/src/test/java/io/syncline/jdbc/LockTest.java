@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -151,6 +152,32 @@ class LockTest extends FleetTestBase {
         "SAVEPOINT s; %s; RELEASE s"
       })
   void keepsWriteLockDuringCommit(String template) throws Exception {
+    checkWriteLockDuringCommit(
+        connection -> executeSql(connection, template.replace("%s", INSERT)));
+  }
+
+  @Test
+  void keepsWriteLockDuringManualCommit() throws Exception {
+    checkWriteLockDuringCommit(
+        connection -> {
+          connection.setAutoCommit(false);
+          executeSql(connection, INSERT);
+          connection.commit();
+        });
+  }
+
+  @Test
+  void keepsWriteLockWhileEnablingAutoCommit() throws Exception {
+    checkWriteLockDuringCommit(
+        connection -> {
+          connection.setAutoCommit(false);
+          executeSql(connection, INSERT);
+          connection.setAutoCommit(true);
+        });
+  }
+
+  private void checkWriteLockDuringCommit(ThrowingConsumer<Connection> transaction)
+      throws Exception {
     try (Connection connection = DriverManager.getConnection(url)) {
       executeSql(connection, "INSERT INTO work_order(title) VALUES ('first')");
       List<Boolean> otherWrites = new ArrayList<>();
@@ -161,7 +188,7 @@ class LockTest extends FleetTestBase {
             readSiteFile("data.db-shm");
             otherWrites.add(canOtherProcessWrite());
           });
-      executeSql(connection, template.replace("%s", INSERT));
+      transaction.accept(connection);
       assertThat(otherWrites).containsOnly(false);
       assertThat(canOtherProcessWrite()).isTrue();
       assertThat(queryColumn(connection, SELECT_IDS)).hasSize(2);
@@ -182,6 +209,21 @@ class LockTest extends FleetTestBase {
         .singleElement()
         .asString()
         .contains("can be lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE \"temp\".draft(body); BEGIN DEFERRED; INSERT INTO draft VALUES (1)",
+        "CREATE TABLE [TEMP].draft(body); BEGIN DEFERRED; INSERT INTO draft VALUES (1)",
+        "BEGIN DEFERRED; CREATE VIRTUAL TABLE 'temp'.draft USING fts5(body)",
+        "ANALYZE temp; BEGIN DEFERRED; INSERT INTO sqlite_stat1 VALUES ('draft', NULL, '1')"
+      })
+  void takesNoWriteLockForDeferredTempWrite(String sql) throws Exception {
+    try (Connection connection = DriverManager.getConnection(url)) {
+      executeSql(connection, sql + "; COMMIT");
+      assertThat(canOtherProcessWrite()).isTrue();
+    }
   }
 
   /** Every way to end a transaction, also by an error, releases the lock that the driver keeps. */
