@@ -11,10 +11,14 @@
 
 Syncline's SQLite has the fix, so it never does step 2. It never does step 3 beside a checkpoint either, because `WalGuard` [restarts the WAL under the checkpoint lock](write-scheduling.md#restarting-the-wal).
 Its checkpoints can be step 1. By reading, they only replace one that the client's next commit would run: sync waits for 4,000 frames, and a client for 1,000.
-So the race needs two plain connections. These can take all four steps while no Syncline process runs, and a trigger can neither see nor delay a checkpoint. No change of Syncline can prevent that.
+So the race needs two plain connections. These can take all four steps while no Syncline process runs, and a trigger can neither see nor delay a checkpoint. No change of Syncline can prevent that while a replica uses WAL mode.
 
 **Invalid checksums.** `WalGuard` and `WalVerifier` verify other connections' frames before Syncline writes after them.
 
 **Power loss on macOS.** `fullfsync` belongs to a connection, and no trigger can set it.
 
-**Decision.** The application guide states both conditions, and its examples and the example programs set `fullfsync`. Nothing was run on macOS, and the race was not reproduced.
+**Decision.** The application guide states both conditions, and its examples and the example programs set `fullfsync`. Nothing was run on macOS, and the race was not reproduced for this entry.
+A warning is no fix, so both stay known issues (client60, client61).
+
+**Review.** An independent, model-run review accepts the argument for two plain connections as a proof. That Syncline's own writes never take step 3 rests on reading, and on
+[one run of 150 s](write-scheduling.md#restarting-the-wal). `fullfsync` has no proof: no trigger can set it, but nothing else was examined.

@@ -1,10 +1,10 @@
 # Recovery bugs that stay open
 
-The invariant: each procedure of the runbook keeps every confirmed edit and revocation, or names what it cannot keep. The arguments here were not checked by a second reader.
+The invariant: each procedure of the runbook keeps every confirmed edit and revocation, or names what it cannot keep. An independent, model-run review has [checked the arguments](#what-they-prove) by reading.
 
 ## Two histories with the same evidence
 
-Each argument gives two histories that need different results, and in which the deciding site has the same files and gets the same answers.
+Each argument gives two histories that seem to need different results, and in which the deciding site has the same files and gets the same answers.
 
 | Bug | First history | Second history | What the product does |
 |---|---|---|---|
@@ -15,14 +15,26 @@ Each argument gives two histories that need different results, and in which the 
 | open3 | Only a laptop that was enrolled after the backup has version 2. The restored headquarters must not publish | That laptop and that version never existed. It must publish | It publishes. The branches refuse each other, and the runbook merges their edits |
 | admin36 | A pinned laptop has a value of a column that a later version drops, and it is honest | The revoked depot forged it. Without a base, no trusted file has that column | It is rebuilt at the fleet's version and rejects writes until the user confirms |
 
-Three further attempts:
+One attempt, and two options:
 
 - drift13: `repair` was changed to keep a copy and exit with 1 for each missed INSERT whose key follows another one. That only satisfies the script, which accepts the exit code: the rows
   still merge, and each explicit next key was reported too, in three tests of `RepairInferenceTest`. It was undone. Withholding those rows would remove every single laptop's new rows. Giving them other keys breaks the second history and each reference without a foreign key.
 - drift15: withholding all missed writes whenever one row is in doubt avoids the partial transaction, and turns a week of writes into manual work. It was not built.
 - open7: holding the recovered edit until an operator decides moves the same choice to someone with the same evidence, and the values of both sides are already listed. It was not built.
 
-The admitted limit that a snapshot's damaged value can replace an intact one is of the same kind: without a timestamp, damage and an edit that only one side has leave the same row.
+That a snapshot's damaged value can replace an intact one (rec53) is of the same kind: without a timestamp, damage and an edit that only one side has leave the same row.
+
+## What they prove
+
+| Bug | Result |
+|---|---|
+| open3 | A proof, because the manual lets headquarters publish once every site that it knows has confirmed |
+| open7 | A proof for a file that has collected the timestamp. Keeping timestamps longer would decide more cases |
+| drift13 | No proof. The second laptop could keep its row and exit with 1 in both histories, as it does if the first has synced. A depot that both reach could order the repairs. The attempt changed only the report |
+| drift15 | No proof and no attempt. Withholding the writes destroys nothing in either history |
+| sync18 | No proof and no attempt. The evidence is equal only because no signature outlives the log |
+| admin36 | No proof and no attempt. The pair needs a dropped column, but the script's migration only adds one, and `revoke` could warn |
+| rec53 | No proof and no attempt. A stored checksum would tell damage from an edit |
 
 ## Not attempted
 

@@ -5,6 +5,7 @@ Trigger: the voter is killed as it stores its acceptance. The operator abandons 
 publishes another one. In the control the voter is killed before `migrate`. Needs strace.
 """
 
+import json
 import shutil
 import subprocess
 import sys
@@ -17,6 +18,16 @@ from fleet import HEADQUARTERS, Fleet, MissingPrerequisite, SetupError, check_eq
 SCHEMA_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, hours REAL); INSERT INTO job VALUES (1, 2.5);"
 ACCEPTANCE_FSYNC_NUMBER = 2  # The first one stores the promise.
 SETTLE_DELAY_S = 3
+
+
+def wait_for_voter(fleet: Fleet, depot: str) -> None:
+    """Wait until headquarters and `depot` have both stored the chain entry that makes `depot` a voter."""
+
+    def lists_voter(site: str) -> bool:
+        members = json.loads(fleet.run_command("fleet", site, "--json").stdout)["sites"]
+        return any(member["name"] == depot and member["is_voter"] for member in members)
+
+    wait_until(lambda: lists_voter(HEADQUARTERS) and lists_voter(depot), f"{depot} is a voter")
 
 
 def kill_voter_at_acceptance(fleet: Fleet) -> subprocess.Popen[bytes]:
@@ -42,7 +53,7 @@ def abandon_failed_migration(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(SCHEMA_SQL)
     fleet.add_depot("north")
     fleet.add_devices("ana")
-    wait_until(lambda: "depot, voter" in fleet.run_command("fleet", HEADQUARTERS).stdout, "north is a voter")
+    wait_for_voter(fleet, "north")
 
     abandoned_file = fleet.root / "migrations/V2__drop_hours.sql"
     abandoned_file.write_text("ALTER TABLE job DROP hours")
@@ -67,4 +78,5 @@ def abandon_failed_migration(fleet: Fleet, is_control: bool) -> None:
     check_equal(column_names, ["id", "hours", "note"], f"the columns at site=ana, stderr={second_result.stderr}")
 
 
-run_scenario(abandon_failed_migration)
+if __name__ == "__main__":
+    run_scenario(abandon_failed_migration)

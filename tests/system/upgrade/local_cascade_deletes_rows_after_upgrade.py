@@ -36,7 +36,7 @@ def merge_edit(fleet: Fleet, sql: str) -> None:
         fleet.sync_device(site)
 
 
-def rename_job(fleet: Fleet, is_control: bool) -> None:
+def rename_job(fleet: Fleet, is_control: bool, upgrade_step_sql: str = UPGRADE_STEP_SQL) -> None:
     fleet.launcher = get_previous_launcher("0.4.0")
     fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY, title TEXT);")
     fleet.add_devices("office", "laptop")
@@ -47,11 +47,12 @@ def rename_job(fleet: Fleet, is_control: bool) -> None:
     if fleet.query_rows("laptop", QUERY) != [("pump 1", "4.2 bar")]:
         raise SetupError("release 0.4.0 has not kept the reading")
 
-    fleet.execute_sql("laptop", UPGRADE_STEP_SQL)
+    fleet.execute_sql("laptop", upgrade_step_sql)
     fleet.launcher = LAUNCHER
     merge_edit(fleet, "UPDATE job SET title = 'pump 2'")
     warnings = fleet.get_status("laptop")["warnings"]
     check_equal(fleet.query_rows("laptop", QUERY), [("pump 2", "4.2 bar")], f"the laptop's checklist, {warnings=}")
 
 
-run_scenario(rename_job)
+if __name__ == "__main__":
+    run_scenario(rename_job)

@@ -1,0 +1,60 @@
+#!/usr/bin/env python3
+"""B1, Y4: an edit that a rebuild removes after a depot's revocation is listed, also if the snapshot has a later schema.
+
+Only two revoked depots and a laptop have the edit. The laptop has collected its clock, and has lost log.db.
+Trigger: it is pinned before a migration for which headquarters has no base. The control omits the pin and the migration.
+"""
+
+import shutil
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, check_true, run_scenario, wait_until
+from support.clocks import DAY_S, JOB_SCHEMA_SQL, MachineClocks
+from support.sync_processes import try_sync
+
+ROW_SQL = "SELECT note FROM job WHERE id = 3"
+
+
+def rebuild_after_migration(fleet: Fleet, is_control: bool) -> None:
+    clocks = MachineClocks(fleet)
+    fleet.start_headquarters(JOB_SCHEMA_SQL)
+    fleet.add_depot("north")
+    fleet.add_depot("south")  # A device collects row clocks only at a depot that reaches another.
+    fleet.add_devices("laptop")
+    fleet.sync_when_connected("laptop", "north")
+    fleet.kill_server("hq")
+    clocks.execute_sql("north", "INSERT INTO job VALUES (3, 'dispatched')")
+    wait_until(
+        lambda: try_sync(fleet, "laptop", "north") and bool(fleet.query_rows("laptop", ROW_SQL)), "job 3 arrives"
+    )
+    clocks.advance_time(21 * DAY_S)
+
+    def has_collected() -> bool:
+        clocks.execute_sql("laptop", "INSERT INTO job(note) VALUES ('unrelated')")
+        try_sync(fleet, "laptop", "north")
+        return fleet.get_status("laptop")["collected_before_time"] is not None
+
+    wait_until(has_collected, "the laptop collects row clocks")
+    for depot in "north", "south":
+        fleet.kill_server(depot)
+    for log_file in (fleet.root / "laptop").glob("log.db*"):
+        log_file.unlink()
+    fleet.start_server("hq")
+    for depot in "north", "south":
+        fleet.run_command("revoke", "hq", depot)
+    if not is_control:
+        fleet.run_command("pin", "laptop", 1)
+        fleet.publish_migration("ALTER TABLE job ADD price INTEGER;")
+        shutil.rmtree(fleet.root / "hq/bases", ignore_errors=True)
+    wait_until(
+        lambda: try_sync(fleet, "laptop").returncode == 0 and not fleet.query_rows("laptop", ROW_SQL),
+        "the rebuild removes job 3",
+    )
+    fleet.sync_device("laptop")
+    listed_text = "".join(fleet.run_command("quarantine", site, "--json").stdout for site in ("laptop", "hq"))
+    check_true("dispatched" in listed_text, f"job 3 was removed, and no quarantine lists it: {listed_text}")
+
+
+run_scenario(rebuild_after_migration)
