@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""B1, Y4: an edit that a rebuild removes after a depot's revocation is listed, also if the snapshot has a later schema.
+"""B1, Y4: an edit that a rebuild removes after a depot's revocation is listed, also if the snapshot has another schema.
 
 Only two revoked depots and a laptop have the edit. The laptop has collected its clock, and has lost log.db.
-Trigger: it is pinned before a migration for which headquarters has no base. The control omits the pin and the migration.
+Trigger: the depot that sends the snapshot is pinned before a migration. The control omits the pin.
 """
 
-import shutil
 import sys
 from pathlib import Path
 
@@ -44,12 +43,13 @@ def rebuild_after_migration(fleet: Fleet, is_control: bool) -> None:
     fleet.start_server("hq")
     for depot in "north", "south":
         fleet.run_command("revoke", "hq", depot)
+    fleet.add_depot("east")
     if not is_control:
-        fleet.run_command("pin", "laptop", 1)
-        fleet.publish_migration("ALTER TABLE job ADD price INTEGER;")
-        shutil.rmtree(fleet.root / "hq/bases", ignore_errors=True)
+        fleet.run_command("pin", "east", 1)
+    fleet.publish_migration("ALTER TABLE job ADD price INTEGER;")
+    wait_until(lambda: fleet.get_status("east")["latest_schema_version"] == 2, "east has the migration")
     wait_until(
-        lambda: try_sync(fleet, "laptop").returncode == 0 and not fleet.query_rows("laptop", ROW_SQL),
+        lambda: try_sync(fleet, "laptop", "east") and not fleet.query_rows("laptop", ROW_SQL),
         "the rebuild removes job 3",
     )
     fleet.sync_device("laptop")
