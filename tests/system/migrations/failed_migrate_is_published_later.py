@@ -18,6 +18,11 @@ from fleet import HEADQUARTERS, Fleet, MissingPrerequisite, SetupError, check_eq
 SCHEMA_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, hours REAL); INSERT INTO job VALUES (1, 2.5);"
 ACCEPTANCE_FSYNC_NUMBER = 2  # The first one stores the promise.
 SETTLE_DELAY_S = 3
+MAX_ATTEMPT_COUNT = 6
+
+
+class MissedAcceptance(SetupError):
+    """The voter was killed, but `migrate` succeeded, so the attempt lacks the trigger."""
 
 
 def wait_for_voter(fleet: Fleet, depot: str) -> None:
@@ -58,10 +63,13 @@ def abandon_failed_migration(fleet: Fleet, is_control: bool) -> None:
     abandoned_file = fleet.root / "migrations/V2__drop_hours.sql"
     abandoned_file.write_text("ALTER TABLE job DROP hours")
     tracer = fleet.kill_server("north") if is_control else kill_voter_at_acceptance(fleet)
-    first_result = fleet.run_command("migrate", HEADQUARTERS, abandoned_file.parent, "--yes", expected_code=1)
+    first_result = fleet.run_command("migrate", HEADQUARTERS, abandoned_file.parent, "--yes", expected_code=None)
     if tracer:
         fleet.kill_server("north")
         tracer.wait()
+    if first_result.returncode != 1:
+        error_type = MissedAcceptance if tracer and first_result.returncode == 0 else SetupError
+        raise error_type(f"migrate hq: exit {first_result.returncode}: {first_result.stderr}")
     fleet.start_server("north")
     time.sleep(SETTLE_DELAY_S)
     if "cannot reserve the publication" not in first_result.stderr:
@@ -78,5 +86,17 @@ def abandon_failed_migration(fleet: Fleet, is_control: bool) -> None:
     check_equal(column_names, ["id", "hours", "note"], f"the columns at site=ana, stderr={second_result.stderr}")
 
 
+def repeat_until_triggered(fleet: Fleet, is_control: bool) -> None:
+    for _ in range(MAX_ATTEMPT_COUNT - 1):
+        try:
+            return abandon_failed_migration(fleet, is_control)
+        except MissedAcceptance:
+            fleet.kill_server(HEADQUARTERS)
+            fleet.devices.clear()
+            shutil.rmtree(fleet.root)
+            (fleet.root / "migrations").mkdir(parents=True)
+    abandon_failed_migration(fleet, is_control)
+
+
 if __name__ == "__main__":
-    run_scenario(abandon_failed_migration)
+    run_scenario(repeat_until_triggered)
