@@ -21,6 +21,7 @@ import io.syncline.storage.log.AppliedVectorStore;
 import io.syncline.storage.migration.OldApplication;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.migration.ResidualBlocks;
+import io.syncline.storage.migration.ShadowFiles;
 import io.syncline.storage.migration.StagedEdits;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.RestampingUpgrade;
@@ -130,7 +131,7 @@ final class ReplicaUpgrade {
     if (schema.findDrift().isEmpty()) {
       schema.reinstallCapture();
     }
-    new MaskedWrites(database).recordRowClocks(schema);
+    new MaskedWrites(database).recordRowClocks(schema, new ShadowFiles(schema)::getFile);
     if (version <= 2) {
       new ConvertedKeyRepair(database, schema.getCatalog()).resealBatches(clock.getEpochMillis());
     }

@@ -133,9 +133,9 @@ final class RebuiltTableObjects {
     return keptKeys.contains(object.getKey());
   }
 
-  /** Returns the names that the file reuses, whose result is {@code next}. */
-  ReusedNames findReusedNames(Catalog next) {
-    return new ReusedNames(previous, next, definitions);
+  /** Returns the names that the file reuses, whose result is {@code target}. */
+  ReusedNames findReusedNames(TargetSchema target) {
+    return new ReusedNames(previous, target.catalog(), definitions, target::isRenamed);
   }
 
   /** Returns the kept triggers on {@code table} that write {@code localTableName}. */

@@ -78,7 +78,7 @@ public final class StepPlanner {
       dropObsoleteObjects(SchemaObject::isLocal);
       localStatements.getLeadingEntries().forEach(this::runLocalStatement);
       diagnostics.setLocation("schema");
-      ReusedNames reusedNames = draft.getRebuiltTableObjects().findReusedNames(target.catalog());
+      ReusedNames reusedNames = draft.getRebuiltTableObjects().findReusedNames(target);
       List<SchemaObject> redirectedTriggers = dropRedirectedTriggers(reusedNames);
       int renameIndex = steps.size();
       tableSteps.renameTablesAndColumns(previous, target);

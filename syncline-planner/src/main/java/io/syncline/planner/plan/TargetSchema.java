@@ -43,6 +43,20 @@ public record TargetSchema(
     }
   }
 
+  /**
+   * Returns whether {@code column} of the previous {@code table} gets a new name, or must free its
+   * own.
+   */
+  boolean isRenamed(Table table, Column column) {
+    return tables.stream()
+        .filter(target -> target.table().getId() == table.getId())
+        .flatMap(target -> target.mapPreviousColumns().entrySet().stream())
+        .filter(entry -> !isSameName(entry.getKey().name(), entry.getValue()))
+        .anyMatch(
+            entry ->
+                entry.getKey().id() == column.id() || isSameName(entry.getValue(), column.name()));
+  }
+
   /** Returns the tables whose rows the file can have changed. */
   List<Table> listWrittenTables() {
     return tables.stream()

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Local objects stay right, or are reported, when a migration gives a name another meaning. */
 @Tag("full")
@@ -121,6 +122,27 @@ class ReusedNameTest {
 
     assertThat(queryRows(laptop, "SELECT body FROM local_mirror"))
         .isEqualTo(queryRows(laptop, "SELECT legacy FROM job"));
+    assertThat(listReportedNames()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void firesTriggerForUpdateThatSwapsColumns(boolean isPublished) {
+    String sql =
+        """
+        CREATE TABLE local_log(body);
+        CREATE TRIGGER local_copy AFTER UPDATE OF notes ON job BEGIN INSERT INTO local_log VALUES (new.notes); END""";
+    if (isPublished) {
+      fleet.migrate(sql);
+      fleet.syncAll();
+    } else {
+      laptop.executeScript(sql);
+    }
+    fleet.migrate("UPDATE job SET notes = title, title = notes");
+    fleet.syncAll();
+
+    assertThat(laptop.queryList("SELECT body FROM local_log", row -> row.getString(0)))
+        .containsExactly("north");
     assertThat(listReportedNames()).isEmpty();
   }
 

@@ -13,8 +13,6 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
-import io.syncline.storage.migration.ReplicaSchema;
-import io.syncline.storage.migration.ShadowFiles;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Files;
@@ -25,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * Keeps, at headquarters, the writes on the new schema of a corrected migration of which a row
@@ -85,13 +84,14 @@ public final class MaskedWrites {
    * Records the DELETEs and late INSERTs that a release without this table has merged, as far as
    * the row clocks of the replica and its shadows have them. Call it when the file is converted.
    */
-  public void recordRowClocks(ReplicaSchema schema) {
+  public void recordRowClocks(SchemaHistory schema, Function<Migration, Path> shadowFiles) {
     List<Integer> versions = new LateEditQueue(database).listVersions();
     // The oldest is last, because a DELETE that is late for one version is new for earlier ones.
     for (int version : versions.stream().sorted(Comparator.reverseOrder()).toList()) {
       if (version <= schema.getVersion()) {
         try {
-          recordRowClocks(schema, schema.findMigration(version).orElseThrow());
+          Migration migration = schema.findMigration(version).orElseThrow();
+          recordRowClocks(schema, migration, shadowFiles.apply(migration));
         } catch (StorageException | MalformedDataException e) {
           // The corrector closes a corrupt shadow, and a corrupt replica is replaced.
           if (e instanceof StorageException error && !error.isCorrupt()) {
@@ -102,14 +102,13 @@ public final class MaskedWrites {
     }
   }
 
-  private void recordRowClocks(ReplicaSchema schema, Migration migration) {
+  private void recordRowClocks(SchemaHistory schema, Migration migration, Path shadowFile) {
     for (int tableId : listTableIds(migration)) {
       new RowClocks(database)
           .forEachClock(
               schema.getCatalog().getTable(tableId),
               clock -> recordLiveClock(migration, tableId, clock));
     }
-    Path shadowFile = new ShadowFiles(schema).getFile(migration);
     if (Files.exists(shadowFile)) {
       Catalog previous =
           schema.findMigration(migration.getVersion() - 1).orElseThrow().getCatalog();

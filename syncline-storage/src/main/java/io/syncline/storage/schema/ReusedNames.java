@@ -12,6 +12,7 @@ import io.syncline.core.sql.StatementKind;
 import io.syncline.core.sql.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +48,16 @@ public final class ReusedNames {
   private final List<Name> names = new ArrayList<>();
   private final List<SqlStatement> statements;
 
-  /** {@code statements} are those of the file that turns {@code previous} into {@code next}. */
-  public ReusedNames(Catalog previous, Catalog next, List<SqlStatement> statements) {
+  /**
+   * @param statements those of the file that turns {@code previous} into {@code next}
+   * @param isRenamed whether a step renames a column of {@code previous}. An UPDATE that moves
+   *     values between columns renames none, and fires the triggers
+   */
+  public ReusedNames(
+      Catalog previous,
+      Catalog next,
+      List<SqlStatement> statements,
+      BiPredicate<Table, Column> isRenamed) {
     this.statements = statements;
     for (Table table : previous.getLiveTables()) {
       Table successor = next.getTable(table.getId());
@@ -60,7 +69,7 @@ public final class ReusedNames {
         names.add(new Name(table.getName(), null));
       }
       for (Column column : table.getLiveColumns()) {
-        if (isReused(column, successor)) {
+        if (isReused(column, successor) && isRenamed.test(table, column)) {
           names.add(new Name(table.getName(), column.name()));
         }
       }
@@ -69,13 +78,19 @@ public final class ReusedNames {
 
   /** Returns the names that {@code migration}, which follows {@code previous}, reuses. */
   public static ReusedNames ofMigration(Catalog previous, Migration migration) {
+    List<String> steps =
+        migration.getStatements().stream().filter(sql -> sql.startsWith("ALTER TABLE ")).toList();
     return new ReusedNames(
         previous,
         migration.getCatalog(),
-        migration.getStatements().stream()
-            .filter(sql -> sql.startsWith("ALTER TABLE ") && !sql.endsWith(INFERRED_MARKER))
+        steps.stream()
+            .filter(sql -> !sql.endsWith(INFERRED_MARKER))
             .map(SqlStatement::parse)
-            .toList());
+            .toList(),
+        (table, column) ->
+            steps.stream()
+                .map(SqlStatement::parse)
+                .anyMatch(new Name(table.getName(), column.name())::isRenamedBy));
   }
 
   /** Returns {@code step}, with a marker if it renames a reused name and the file does not. */
