@@ -154,6 +154,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [The storm with default settings](storm-defaults.md) | What do the shipped commands do in a full storm, and how does a late laptop get its backlog first? |
 | [Where a storm's time goes](storm-time-breakdown.md) | How far is each phase from the hardware's limit, and who is last? |
 | [Storm](storm.md), with the results of [0.1.0](storm-results.md) and [0.2.0](storm-rehearsals.md) | What happens when a whole fleet reconnects? |
+| [Costs of the fixes of 0.5.0](fix-costs-0.5.0.md) | Did they slow the reconnect or the catch-up? |
 | [Figures of 0.4.0](figures-0.4.0.md), and [of 0.2.0 and 0.3.0](figures-0.3.0.md) | Which speed targets does 0.4.0 miss, and where does the time go? |
 | [First version](first-version.md), [figures](figures-0.1.0.md) and [fault results](fault-results-0.1.0.md) of 0.1.0 | What are later releases compared with? |
 | [Review of limits and tests](review-0.4.0.md) | Which proposed limits of 0.4.0 failed, and which tests are weaker? |

@@ -22,7 +22,7 @@ MAX_ATTEMPT_COUNT = 6
 
 
 class MissedAcceptance(SetupError):
-    """The voter was killed, but `migrate` succeeded, so the attempt lacks the trigger."""
+    """strace counts calls per thread, so the kill is late if two threads store the promise and the acceptance."""
 
 
 def wait_for_voter(fleet: Fleet, depot: str) -> None:
