@@ -36,7 +36,11 @@ def restore_collected_backup(fleet: Fleet, is_control: bool) -> None:
         collect_row_clocks(clocks, "a", "d1")
     fleet.run_command("backup", "a", fleet.root / "a.backup")
     fleet.start_server("hq")
-    wait_until(lambda: run_sync(fleet, "a", expected_code=None)["exit_code"] == 0, "a syncs with hq")
+    wait_until(
+        lambda: run_sync(fleet, "a", expected_code=None)["exit_code"] == 0
+        and fleet.get_status("a")["schema_version"] == 2,
+        "a syncs with hq and migrates",
+    )
     clocks.execute_sql("a", "UPDATE job SET note = 'unsent' WHERE id IN (1, 3)")
     fleet.run_command("restore", "a", fleet.root / "a.backup")
     version = fleet.get_status("a")["schema_version"]
