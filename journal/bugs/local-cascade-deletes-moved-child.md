@@ -11,6 +11,6 @@ A parent's DELETE waits for the children that leave it, and a child that takes a
 
 **Rejected on paper.** Deferring the actions to the end of the merge: a trigger's later statements would count rows that plain SQLite has removed. Making every DELETE wait for every UPDATE: it would cascade to the children of a reinserted parent.
 
-**Limit.** The mapping needs `new` or `old` columns in the copying statement, or equal column names.
+**Superseded.** The mapping needed `new` or `old` columns in the copying statement, or equal column names. [A trial run](local72-cascade-through-rowid-or-lookup.md) has replaced it.
 
 **Tests.** `LocalActionScopeTest`, `local_cascade_deletes_moved_child.py`.

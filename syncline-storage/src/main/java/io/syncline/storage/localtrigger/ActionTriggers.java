@@ -8,7 +8,10 @@ import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.localtrigger.ActionScope.Mode;
+import io.syncline.storage.localtrigger.ReferenceTrace.Event;
 import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.schema.TableInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -37,7 +40,9 @@ public final class ActionTriggers {
     }
   }
 
-  private record ColumnPair(String childColumn, String parentColumn, String defaultSql) {}
+  /** {@code collation} is that of the parent's key. */
+  private record ColumnPair(
+      String childColumn, String parentColumn, String defaultSql, String collation) {}
 
   private final Database database;
 
@@ -55,6 +60,7 @@ public final class ActionTriggers {
   private final List<SharedKeyChildren> sharedKeys = new ArrayList<>();
   private @Nullable RecursionGuards activeGuards;
   private String activeConditionSql = "1";
+  private Mode activeMode = Mode.UNRESTRICTED;
 
   /** Finds the actions that writes of {@code writtenNames} can run. */
   public ActionTriggers(Database database, Collection<String> writtenNames) {
@@ -96,14 +102,14 @@ public final class ActionTriggers {
     }
     RecursionGuards guards = new RecursionGuards(database, "");
     guards.startStatement(statement.containsSequence("DELETE", "FROM"));
-    actions.runWithActions(guards, "1", () -> database.executeScript(sql));
+    actions.runWithActions(guards, "1", Mode.UNRESTRICTED, () -> database.executeScript(sql));
   }
 
   /**
    * Runs {@code work}, with the actions enabled while {@code conditionSql} is true. Cycles and
    * REPLACE need recursive triggers. The caller rolls back after a failure.
    */
-  void runWithActions(RecursionGuards guards, String conditionSql, Runnable work) {
+  void runWithActions(RecursionGuards guards, String conditionSql, Mode mode, Runnable work) {
     long wasRecursive = database.queryLong("PRAGMA recursive_triggers");
     List<SchemaObject> guardedTriggers =
         SchemaObject.readApplicationObjects(database).stream()
@@ -122,15 +128,25 @@ public final class ActionTriggers {
     sharedKeys.clear();
     activeGuards = guards;
     activeConditionSql = conditionSql;
+    activeMode = mode;
+    List<String> traceTriggerNames = new ArrayList<>();
     try {
-      references.forEach((reference, columns) -> createTrigger(reference, columns, null));
+      references.forEach(
+          (reference, columns) -> {
+            if (mode == Mode.TRACING) {
+              traceTriggerNames.addAll(createTraceTriggers(reference, columns));
+            } else {
+              createTrigger(reference, columns, null);
+            }
+          });
       database.executeScript("PRAGMA recursive_triggers = ON");
       work.run();
     } finally {
       activeGuards = null;
       database.executeScript("PRAGMA recursive_triggers = " + wasRecursive);
     }
-    triggerNames.values().forEach(name -> database.executeScript("DROP TRIGGER temp." + name));
+    Stream.concat(triggerNames.values().stream(), traceTriggerNames.stream())
+        .forEach(name -> database.executeScript("DROP TRIGGER temp." + name));
     sharedKeys.forEach(SharedKeyChildren::dropTable);
     guardedTriggers.forEach(trigger -> trigger.replaceDefinition(database));
   }
@@ -144,7 +160,9 @@ public final class ActionTriggers {
     references.forEach(
         (reference, columns) -> {
           Reference foreignKey = reference.withoutAction("DELETE");
-          if (activeGuards == null || !isSameName(reference.parentName(), parentName)) {
+          if (activeGuards == null
+              || activeMode == Mode.TRACING
+              || !isSameName(reference.parentName(), parentName)) {
             return;
           }
           if (!childrenByForeignKey.containsKey(foreignKey)) {
@@ -177,9 +195,99 @@ public final class ActionTriggers {
     database.executeScript(
         Objects.requireNonNull(activeGuards)
             .trackTrigger(
-                "CREATE TEMP TRIGGER "
-                    + name
-                    + formatTrigger(reference, columns, activeConditionSql, children)));
+                "CREATE TEMP TRIGGER " + name + formatTrigger(reference, columns, children)));
+  }
+
+  /** Creates the triggers that fill a {@link ReferenceTrace}, and returns their names. */
+  private List<String> createTraceTriggers(Reference reference, List<ColumnPair> columns) {
+    int index = getReferenceIndex(reference);
+    String parentName = "main." + quoteIdentifier(reference.parentName());
+    String childName = "main." + quoteIdentifier(reference.childName());
+    String oldChildSql = formatChildIdentity(reference, "OLD");
+    String parentRelease =
+        ActionScope.formatEvent(
+            index, formatValue(columns, "OLD.%2$s"), Event.PARENT_RELEASES, "''");
+    String parentTake =
+        ActionScope.formatEvent(index, formatValue(columns, "NEW.%2$s"), Event.PARENT_TAKES, "''");
+    String childLeave =
+        ActionScope.formatEvent(
+            index, formatValue(columns, "OLD.%1$s"), Event.CHILD_LEAVES, oldChildSql);
+    String childTake =
+        ActionScope.formatEvent(index, formatValue(columns, "NEW.%1$s"), Event.CHILD_TAKES, "''");
+    String childRetake =
+        ActionScope.formatEvent(
+            index, formatValue(columns, "OLD.%1$s"), Event.CHILD_RETAKES, oldChildSql);
+    Map<String, String> callsByEvent = new LinkedHashMap<>();
+    callsByEvent.put("INSERT ON " + parentName, parentTake);
+    callsByEvent.put("DELETE ON " + parentName, parentRelease);
+    callsByEvent.put(
+        "UPDATE ON " + parentName,
+        Text.format(
+            "%s, %s WHERE %s",
+            parentRelease, parentTake, joinColumns(columns, "OLD.%2$s IS NOT NEW.%2$s", " OR ")));
+    callsByEvent.merge(
+        "INSERT ON " + childName, childTake, (first, second) -> first + ", " + second);
+    if (reference.action().equals("CASCADE")) { // After SET NULL, that DELETE can miss the child.
+      callsByEvent.merge(
+          "DELETE ON " + childName, childLeave, (first, second) -> first + ", " + second);
+    }
+    callsByEvent.put(
+        Text.format("UPDATE OF %s ON %s", joinColumns(columns, "%1$s", ", "), childName),
+        Text.format(
+            "iif(%s, %s + %s, %s)",
+            joinColumns(columns, "OLD.%1$s IS NOT NEW.%1$s", " OR "),
+            childLeave,
+            childTake,
+            childRetake));
+    List<String> names = new ArrayList<>();
+    callsByEvent.forEach(
+        (event, calls) -> {
+          String name = TRIGGER_PREFIX + "trace_" + index + "_" + names.size();
+          names.add(name);
+          database.executeScript(
+              Text.format(
+                  "CREATE TEMP TRIGGER %s AFTER %s WHEN %s BEGIN SELECT %s; END",
+                  name, event, activeConditionSql, calls));
+        });
+    return names;
+  }
+
+  private int getReferenceIndex(Reference reference) {
+    return List.copyOf(references.keySet()).indexOf(reference);
+  }
+
+  /** Returns the condition that an action reaches the child {@code rowName}, after an AND. */
+  private String formatRestriction(Reference reference, List<ColumnPair> columns, String rowName) {
+    return activeMode == Mode.RESTRICTED && reference.event().equals("DELETE")
+        ? " AND NOT "
+            + ActionScope.formatLeavingTest(
+                getReferenceIndex(reference),
+                formatValue(columns, rowName.replace("%", "%%") + ".%1$s"),
+                formatChildIdentity(reference, rowName))
+        : "";
+  }
+
+  private String formatChildIdentity(Reference reference, String rowName) {
+    return DisplacedRows.listIdentityColumns(
+            database, TableInfo.readTable(database, reference.childName()))
+        .stream()
+        .map(name -> Text.format("hex(%s.%s)", rowName, name))
+        .collect(Collectors.joining(" || ',' || "));
+  }
+
+  /** Returns a text that is equal for a parent and its children. See {@link #joinColumns}. */
+  private static String formatValue(List<ColumnPair> columns, String template) {
+    return columns.stream()
+        .map(
+            pair -> {
+              String valueSql = joinColumns(List.of(pair), template, "");
+              return switch (pair.collation().toUpperCase(Locale.ROOT)) {
+                case "NOCASE" -> "hex(lower(" + valueSql + "))";
+                case "RTRIM" -> "hex(rtrim(" + valueSql + "))";
+                default -> "hex(" + valueSql + ")";
+              };
+            })
+        .collect(Collectors.joining(" || ',' || "));
   }
 
   private SchemaObject protectTables(SchemaObject trigger) {
@@ -217,7 +325,9 @@ public final class ActionTriggers {
           """
           SELECT child.name, reference.id, column1, iif(column1 = 'DELETE', on_delete, on_update) AS action, reference."from",
             coalesce(reference."to", (SELECT name FROM pragma_table_info(?1) WHERE pk = reference.seq + 1)),
-            coalesce((SELECT dflt_value FROM pragma_table_info(child.name) WHERE name = reference."from"), 'NULL')
+            coalesce((SELECT dflt_value FROM pragma_table_info(child.name) WHERE name = reference."from"), 'NULL'),
+            coalesce((SELECT coll FROM pragma_index_list(?1) AS list, pragma_index_xinfo(list.name) AS term
+              WHERE list."unique" AND term.key AND iif(reference."to" ISNULL, list.origin = 'pk' AND term.seqno = reference.seq, term.name = reference."to" COLLATE NOCASE)), 'BINARY')
           FROM sqlite_schema AS child, pragma_foreign_key_list(child.name) AS reference, (VALUES ('DELETE'), ('UPDATE'))
           WHERE child.type = 'table' AND reference."table" = ?1 COLLATE NOCASE AND action NOT IN ('NO ACTION', 'RESTRICT')
           """,
@@ -235,7 +345,8 @@ public final class ActionTriggers {
                       new ColumnPair(
                           quoteIdentifier(row.getString(4)),
                           quoteIdentifier(row.getString(5)),
-                          row.getString(6))),
+                          row.getString(6),
+                          row.getString(7))),
           parentName);
       Stream.concat(
               references.keySet().stream().map(Reference::childName),
@@ -249,16 +360,17 @@ public final class ActionTriggers {
     return references;
   }
 
-  private static String formatTrigger(
-      Reference reference,
-      List<ColumnPair> columns,
-      String conditionSql,
-      @Nullable SharedKeyChildren children) {
+  private String formatTrigger(
+      Reference reference, List<ColumnPair> columns, @Nullable SharedKeyChildren children) {
     String childName = quoteIdentifier(reference.childName());
     boolean isDelete = reference.event().equals("DELETE");
     String isChild =
         joinColumns(columns, "OLD.%2$s = %1$s", " AND ")
             + (children == null ? "" : " AND " + children.formatOwnership());
+    String restriction =
+        reference.action().equals(NO_ACTION)
+            ? ""
+            : formatRestriction(reference, columns, childName);
     String body;
     if (reference.action().equals(NO_ACTION)) {
       body = "SELECT 0";
@@ -272,24 +384,29 @@ public final class ActionTriggers {
       body =
           Text.format(
               "UPDATE %s SET %s WHERE %s",
-              childName, joinColumns(columns, assignment, ", "), isChild);
+              childName, joinColumns(columns, assignment, ", "), isChild + restriction);
     } else if (children == null && isSameName(reference.childName(), reference.parentName())) {
       body =
           Text.format(
-              "DELETE FROM %1$s WHERE (%2$s) IN (WITH RECURSIVE _syncline_ancestor AS (SELECT %3$s UNION SELECT %4$s FROM %1$s AS child JOIN _syncline_ancestor AS parent ON %5$s) SELECT * FROM _syncline_ancestor)",
+              "DELETE FROM %1$s WHERE (%2$s) IN (WITH RECURSIVE _syncline_ancestor AS (SELECT %3$s UNION SELECT %4$s FROM %1$s AS child JOIN _syncline_ancestor AS parent ON %5$s) SELECT * FROM _syncline_ancestor)%6$s",
               childName,
               joinColumns(columns, "%1$s", ", "),
               joinColumns(columns, "OLD.%2$s AS %2$s", ", "),
               joinColumns(columns, "child.%2$s", ", "),
-              joinColumns(columns, "parent.%2$s = child.%1$s", " AND "));
+              joinColumns(columns, "parent.%2$s = child.%1$s", " AND ")
+                  + formatRestriction(reference, columns, "child"),
+              restriction);
     } else {
-      body = Text.format("DELETE FROM %s WHERE %s", childName, isChild);
+      body = Text.format("DELETE FROM %s WHERE %s", childName, isChild + restriction);
+    }
+    if (activeMode == Mode.DETECTING && !reference.action().equals(NO_ACTION)) {
+      body += "; " + ActionScope.DETECTION_SQL;
     }
     return Text.format(
         " AFTER %s ON main.%s WHEN %s AND (%s) BEGIN %s; END",
         reference.event(),
         quoteIdentifier(reference.parentName()),
-        conditionSql,
+        activeConditionSql,
         isDelete ? "1" : joinColumns(columns, "OLD.%2$s IS NOT NEW.%2$s", " OR "),
         children == null ? body : body + "; " + children.formatRelease());
   }

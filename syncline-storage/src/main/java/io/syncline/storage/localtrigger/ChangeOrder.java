@@ -34,6 +34,10 @@ final class ChangeOrder {
   private static final Dependency EVALUATED_LOOKUP =
       Dependency.ofValue(0, List.of(), Predecessor.ANY_CHANGE, Strength.UNREAD_PARENT);
 
+  /** Stands for each edge of a {@link ReferenceTrace}, which stores the index -1. */
+  private static final Dependency TRACED_TRANSFER =
+      Dependency.ofValue(0, List.of(), Predecessor.ANY_CHANGE, Strength.READ_VALUE);
+
   /**
    * The changes of a table that add values of {@code columns} (with operation I) or remove them
    * (with D). An UPDATE of one of the columns does both.
@@ -109,15 +113,9 @@ final class ChangeOrder {
   /** The changes of a dependency's first side that count. */
   private enum Predecessor {
     ANY_CHANGE,
-    /** Any change, but only a DELETE of the second side waits for it. */
-    ANY_CHANGE_BEFORE_DELETE,
     DELETE,
     /** A DELETE whose timestamp precedes that of the other change. */
-    EARLIER_DELETE;
-
-    boolean includesUpdates() {
-      return this == ANY_CHANGE || this == ANY_CHANGE_BEFORE_DELETE;
-    }
+    EARLIER_DELETE
   }
 
   private final Database database;
@@ -147,7 +145,9 @@ final class ChangeOrder {
   /** Stores the level of each change, and returns the greatest one. */
   long assignLevels(LocalTriggerSchema schema) {
     addDependencies(schema);
-    if (dependencies.stream().noneMatch(this::canOpposeRank)
+    Optional<ReferenceTrace> trace = monitor.findReferenceTrace();
+    if (trace.isEmpty()
+        && dependencies.stream().noneMatch(this::canOpposeRank)
         && tables.stream()
             .allMatch(
                 table -> database.queryLong("SELECT 1 FROM " + table.getLookupTableName()) == 0)) {
@@ -159,6 +159,7 @@ final class ChangeOrder {
         CREATE INDEX IF NOT EXISTS temp._syncline_change_edge_target ON _syncline_change_edge(target)""");
     dependencies.stream().filter(this::canOpposeRank).forEach(this::addEdges);
     addLookupEdges();
+    trace.ifPresent(this::addTracedEdges);
     String delayedSql =
         Text.format(
             "SELECT target FROM %1$s WHERE source >> %2$d >= target >> %2$d", EDGES, ID_BIT_COUNT);
@@ -189,6 +190,28 @@ final class ChangeOrder {
           getRank(index, 'I') << ID_BIT_COUNT,
           dependencies.size());
     }
+  }
+
+  /**
+   * Makes a child that refers to the next parent with a value wait until the previous parent has
+   * released it, and run its action.
+   */
+  private void addTracedEdges(ReferenceTrace trace) {
+    for (int index = 0; index < tables.size(); index++) {
+      int tableIndex = index;
+      StagedChanges table = tables.get(index);
+      database.forEachRow(
+          table.selectRowKeys(),
+          row ->
+              trace.addNode(
+                  table.getTarget().tableName(),
+                  row.getString(2),
+                  (getRank(tableIndex, row.getString(1).charAt(0)) << ID_BIT_COUNT)
+                      + row.getLong(0)));
+    }
+    trace.forEachEdge(
+        (source, target) ->
+            database.execute("REPLACE INTO " + EDGES + " VALUES (?, ?, -1)", source, target));
   }
 
   /** Kahn's algorithm, which consumes the edges. */
@@ -281,14 +304,15 @@ final class ChangeOrder {
   private Optional<Edge> findEdgeTo(long node) {
     return database.queryFirst(
         "SELECT source, dependency FROM " + EDGES + " WHERE target = ?",
-        row ->
-            new Edge(
-                row.getLong(0),
-                node,
-                row.getInt(1) < dependencies.size()
-                    ? dependencies.get(row.getInt(1))
-                    : EVALUATED_LOOKUP),
+        row -> new Edge(row.getLong(0), node, getDependency(row.getInt(1))),
         node);
+  }
+
+  private Dependency getDependency(int index) {
+    if (index < 0) {
+      return TRACED_TRANSFER;
+    }
+    return index < dependencies.size() ? dependencies.get(index) : EVALUATED_LOOKUP;
   }
 
   private List<Long> listNodes(String sql, Object... parameters) {
@@ -324,7 +348,6 @@ final class ChangeOrder {
       }
       for (int parentIndex = 0; parentIndex < tables.size(); parentIndex++) {
         addReferences(schema, index, parentIndex);
-        addMirroredReferences(schema, index, parentIndex);
       }
     }
     List<List<String>> shapesByTable = tables.stream().map(table -> table.listShapes(0)).toList();
@@ -364,36 +387,6 @@ final class ChangeOrder {
     }
   }
 
-  /**
-   * The action of a local foreign key must reach neither a child that leaves the deleted parent,
-   * nor one that refers to the next holder of the parent's value.
-   */
-  private void addMirroredReferences(LocalTriggerSchema schema, int childIndex, int parentIndex) {
-    for (LocalTriggerSchema.Reference reference :
-        schema.listMirroredReferences(
-            tables.get(childIndex).getTarget().tableName(),
-            tables.get(parentIndex).getTarget().tableName())) {
-      List<IndexColumn> key = reference.parentKey();
-      Side release = createSide(parentIndex, 'D', key);
-      dependencies.add(
-          new Dependency(
-              new Side(childIndex, 'D', reference.columnNames()),
-              release,
-              key,
-              Predecessor.ANY_CHANGE_BEFORE_DELETE,
-              Strength.READ_VALUE,
-              List.of()));
-      dependencies.add(
-          new Dependency(
-              release,
-              new Side(childIndex, 'I', reference.columnNames()),
-              key,
-              Predecessor.ANY_CHANGE,
-              Strength.READ_VALUE,
-              List.of()));
-    }
-  }
-
   private static Side createSide(int tableIndex, char operation, List<IndexColumn> key) {
     return new Side(tableIndex, operation, key.stream().map(IndexColumn::name).toList());
   }
@@ -415,7 +408,7 @@ final class ChangeOrder {
   }
 
   private boolean canOpposeRank(Dependency dependency) {
-    return dependency.predecessor().includesUpdates()
+    return dependency.predecessor() == Predecessor.ANY_CHANGE
         && (dependency.first().operation() == 'D'
             || dependency.first().tableIndex() >= dependency.second().tableIndex());
   }
@@ -425,12 +418,10 @@ final class ChangeOrder {
     boolean isSecondUnique = dependency.second().operation() == 'D';
     String firstSql =
         selectValues(
-            dependency.first(), dependency.key(), dependency.predecessor().includesUpdates());
-    String secondSql =
-        selectValues(
-            dependency.second(),
+            dependency.first(),
             dependency.key(),
-            dependency.predecessor() != Predecessor.ANY_CHANGE_BEFORE_DELETE);
+            dependency.predecessor() == Predecessor.ANY_CHANGE);
+    String secondSql = selectValues(dependency.second(), dependency.key(), true);
     database.executeScript(
         Text.format(
             """

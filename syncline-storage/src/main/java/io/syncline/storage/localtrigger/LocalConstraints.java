@@ -113,9 +113,13 @@ final class LocalConstraints {
    * @param actionConditionSql false while no action may run
    */
   void runEnforced(
-      List<String> tableNames, RecursionGuards guards, String actionConditionSql, Runnable work) {
+      List<String> tableNames,
+      RecursionGuards guards,
+      String actionConditionSql,
+      ActionScope.Mode mode,
+      Runnable work) {
     Runnable workWithActions =
-        hasActions() ? () -> actions.runWithActions(guards, actionConditionSql, work) : work;
+        hasActions() ? () -> actions.runWithActions(guards, actionConditionSql, mode, work) : work;
     if (!checkedTables.isEmpty()) {
       runWithChecks(listCheckedTables(tableNames), workWithActions);
     } else {

@@ -39,8 +39,6 @@ public final class LocalTriggerSchema {
   private final Map<String, Set<String>> derivedNamesByTable = new HashMap<>();
   private final Map<List<String>, List<Reference>> lookupsByTables = new HashMap<>();
 
-  private final Map<List<String>, List<Reference>> mirroredReferencesByTables = new HashMap<>();
-
   public LocalTriggerSchema(Database database) {
     this(database, SchemaObject.readApplicationObjects(database));
   }
@@ -102,62 +100,6 @@ public final class LocalTriggerSchema {
   List<Reference> listUndeclaredReferences(String tableName, String parentName) {
     return lookupsByTables.computeIfAbsent(
         List.of(tableName, parentName), unused -> findLookups(tableName, parentName));
-  }
-
-  /**
-   * Returns the references from {@code tableName} to {@code parentName} that their triggers copy to
-   * a foreign key between local tables which has an action.
-   */
-  List<Reference> listMirroredReferences(String tableName, String parentName) {
-    return mirroredReferencesByTables.computeIfAbsent(
-        List.of(tableName, parentName),
-        unused ->
-            getDerivedNames(tableName).stream()
-                .sorted()
-                .flatMap(name -> findMirroredReferences(tableName, name, parentName).stream())
-                .distinct()
-                .toList());
-  }
-
-  private List<Reference> findMirroredReferences(
-      String tableName, String localName, String parentName) {
-    List<Reference> references = new ArrayList<>();
-    for (Reference local : listReferences(localName)) {
-      if (!getDerivedNames(parentName).contains(foldCase(local.parentName()))
-          || !hasAction(localName, local)) {
-        continue;
-      }
-      List<List<String>> parentSources =
-          listSources(
-              parentName,
-              local.parentName(),
-              local.parentKey().stream().map(IndexColumn::name).toList());
-      for (List<String> names : listSources(tableName, localName, local.columnNames())) {
-        parentSources.stream()
-            .filter(key -> key.size() == names.size())
-            .filter(key -> !isSameName(tableName, parentName) || !key.equals(names))
-            .map(key -> key.stream().map(name -> readParentColumn(parentName, name)).toList())
-            .forEach(key -> references.add(new Reference(names, parentName, key)));
-      }
-    }
-    return references;
-  }
-
-  private boolean hasAction(String tableName, Reference reference) {
-    return database.queryLong(
-            """
-            SELECT 1 FROM pragma_foreign_key_list(?, 'main') WHERE "table" = ? AND "from" = ?
-              AND (on_delete NOT IN ('NO ACTION', 'RESTRICT') OR on_update NOT IN ('NO ACTION', 'RESTRICT'))""",
-            tableName,
-            reference.parentName(),
-            reference.columnNames().get(0))
-        != 0;
-  }
-
-  private List<List<String>> listSources(
-      String tableName, String localName, List<String> localColumnNames) {
-    return new MirroredColumns(database, tableName, streamTriggers(tableName).toList(), localName)
-        .listSources(localColumnNames);
   }
 
   /** Returns whether a trigger of {@code tableName} names a column of {@code key}. */

@@ -129,6 +129,14 @@ public final class RowChangeQueue {
   }
 
   private void writeChanges(List<StagedChanges> sortedTables) {
+    if (sortedTables.size() == 1 && !sortedTables.get(0).hasSeveralChanges()) {
+      writeInOrder(sortedTables);
+    } else {
+      monitor.runWithScopedActions(() -> writeInOrder(sortedTables));
+    }
+  }
+
+  private void writeInOrder(List<StagedChanges> sortedTables) {
     ChangeOrder order = new ChangeOrder(database, sortedTables, monitor);
     long maxLevel = order.assignLevels(schema);
     monitor.runRowWrites(

@@ -182,6 +182,21 @@ public final class StagedChanges {
         .orElseThrow();
   }
 
+  /** Returns a query for the id, the shape and the {@link TriggerFiring#rowKey} of each change. */
+  String selectRowKeys() {
+    return Text.format(
+        "SELECT rowid, shape, %s FROM %s",
+        TriggerInstrumentation.formatRowKey(
+            target.key().stream()
+                .map(column -> "c" + target.findColumnIndex(column.name()))
+                .toList()),
+        stagingName);
+  }
+
+  boolean hasSeveralChanges() {
+    return database.queryLong("SELECT 1 FROM " + stagingName + " LIMIT 1 OFFSET 1") != 0;
+  }
+
   public boolean isEmpty() {
     return database.queryLong("SELECT 1 FROM " + stagingName) == 0;
   }

@@ -8,6 +8,11 @@ package io.syncline.storage.localtrigger;
 record TriggerFiring(String triggerName, String tableName, String rowKey) {
   static final String ANY_ROW = "*";
 
+  /** Returns this firing in a trial run. No trigger has the resulting name. */
+  TriggerFiring inTrialRun() {
+    return new TriggerFiring("_syncline_trial_" + triggerName, tableName, rowKey);
+  }
+
   TriggerFiring withAnyRow() {
     return new TriggerFiring(triggerName, tableName, ANY_ROW);
   }

@@ -7,6 +7,7 @@ import io.syncline.core.schema.ValidationError;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StepLimit;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.localtrigger.ActionScope.Mode;
 import io.syncline.storage.schema.Diagnostics;
 import io.syncline.storage.schema.ObjectDependencies;
 import io.syncline.storage.schema.ReferenceRules;
@@ -41,12 +42,18 @@ public final class TriggerMonitor {
   private static final TriggerFiring DEFERRED_CHECK_FIRING =
       new TriggerFiring("", "CHECK", TriggerFiring.ANY_ROW);
 
+  /** Undoes a run of changes in which an action has reached a child. */
+  private static final class ActionDetectedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private static final String CHECK_ERROR_PREFIX = "CHECK constraint failed";
 
   private final Database database;
   private final List<MonitoredTrigger> triggers = new ArrayList<>();
   private final TriggerFailureLog failureLog = new TriggerFailureLog();
   private final Map<TriggerFiring, String> skippedFirings = new HashMap<>();
+  private final ActionScope actionScope = new ActionScope();
   private final Runnable rollbackListener;
   private long maxStepCount;
 
@@ -172,6 +179,7 @@ public final class TriggerMonitor {
         tableNames,
         Objects.requireNonNull(guards),
         RUNS_ACTIONS_FUNCTION + "()",
+        actionScope.getMode(),
         () -> {
           errors.addAll(ReferenceRules.findBrokenObjects(database, firedTriggers));
           if (errors.isEmpty()) {
@@ -196,6 +204,9 @@ public final class TriggerMonitor {
           currentDuplicates = duplicates;
           try {
             writes.accept(duplicates);
+            if (actionScope.getMode() == Mode.TRACING) {
+              return; // Without the actions, a constraint can stay violated.
+            }
             if (hasDeferredCheck && !Objects.requireNonNull(constraints).areChecksSatisfied()) {
               throw new TriggerFailureException(
                   List.of(new TriggerFailure(DEFERRED_CHECK_FIRING, CHECK_ERROR_PREFIX)), null);
@@ -209,11 +220,67 @@ public final class TriggerMonitor {
   }
 
   /**
+   * Runs {@code writes}, which writes net changes with {@link #runRowWrites}, so that an action
+   * reaches only the children that stay with their parent. If an action reaches any child, the run
+   * is undone. A trial run then fills the {@link ReferenceTrace} that the last run uses.
+   */
+  void runWithScopedActions(Runnable writes) {
+    if (constraints == null || !constraints.hasActions()) {
+      writes.run();
+    } else if (!tryWithoutReachingChild(writes)) {
+      try (ReferenceTrace trace = new ReferenceTrace()) {
+        actionScope.runInMode(Mode.TRACING, trace, () -> runTrial(writes));
+        actionScope.runInMode(Mode.RESTRICTED, trace, writes);
+      }
+    }
+  }
+
+  /** Returns the complete trace during the last run of {@link #runWithScopedActions}. */
+  Optional<ReferenceTrace> findReferenceTrace() {
+    return Optional.ofNullable(actionScope.getTrace())
+        .filter(trace -> actionScope.getMode() == Mode.RESTRICTED);
+  }
+
+  private boolean tryWithoutReachingChild(Runnable writes) {
+    Runnable failureRestorer = failureLog.saveFailures();
+    try {
+      actionScope.runInMode(Mode.DETECTING, null, () -> database.runInTransaction(writes));
+      return true;
+    } catch (ActionDetectedException e) {
+      if (e.getSuppressed().length > 0) {
+        throw (StorageException) e.getSuppressed()[0]; // The rollback has failed.
+      }
+      skippedFirings.clear();
+      failureRestorer.run();
+      rollbackListener.run();
+      return false;
+    }
+  }
+
+  /** If a firing ends the transaction, the next attempt skips it only in the trial run. */
+  private void runTrial(Runnable writes) {
+    try {
+      callAndRollBack(
+          () -> {
+            writes.run();
+            return true;
+          });
+    } catch (StorageException e) {
+      TriggerFailure failure = findFailure(e).orElseThrow(() -> e);
+      throw new TriggerFailureException(
+          List.of(new TriggerFailure(failure.firing().inTrialRun(), failure.error())), e);
+    }
+  }
+
+  /**
    * Runs {@code statement}. If a trigger fails, it undoes the statement and returns the failure.
    */
   Optional<TriggerFailure> tryStatement(Runnable statement) {
     try {
       database.runInTransaction(statement);
+      if (actionScope.hasReachedChild()) {
+        throw new ActionDetectedException();
+      }
       return Optional.empty();
     } catch (StorageException e) {
       Optional<TriggerFailure> failure = findFailure(e);
@@ -334,6 +401,7 @@ public final class TriggerMonitor {
     maxStepCount = StepLimit.Scope.TRIGGER_FIRING.computeMaxStepCount(database);
     StepLimit stepLimit = database.getStepLimit();
     guards = new RecursionGuards(database, "_of_firing");
+    actionScope.defineFunctions(database, () -> runningFiring);
     SqlPredicates.defineFunction(
         database,
         RUNS_ACTIONS_FUNCTION,
@@ -361,6 +429,9 @@ public final class TriggerMonitor {
     MonitoredTrigger trigger = triggers.get(triggerIndex);
     TriggerFiring firing = new TriggerFiring(trigger.name(), trigger.tableName(), rowKey);
     String error = skippedFirings.getOrDefault(firing, TriggerRetry.findError(firing));
+    if (error == null && actionScope.getMode() == Mode.TRACING) {
+      error = TriggerRetry.findError(firing.inTrialRun());
+    }
     if (error != null) {
       failureLog.addFailure(firing, error);
       return false;
