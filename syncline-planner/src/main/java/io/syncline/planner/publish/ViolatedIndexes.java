@@ -10,6 +10,7 @@ import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.Statement;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.planner.plan.MigrationScript;
 import io.syncline.storage.schema.ObjectDependencies;
 import io.syncline.storage.schema.SchemaObject;
 import java.util.ArrayList;
@@ -27,18 +28,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * The UNIQUE indexes of a {@link PlainScriptRun} that are plain because merges have left
  * duplicates. They are declared unique during the INSERT statements and upserts that need them to
- * check new rows, and for good once the file has resolved the duplicates. A query on a unique index
- * stops at the first duplicate, so no other one is declared unique. An UPDATE would also reject or
+ * check new rows, and for good once the file has resolved the duplicates. An UPDATE would reject or
  * replace the existing duplicates, and a REPLACE that rewrites one would delete the others. Those
- * statements, and an INSERT that reads the index, run unchecked, and must not add duplicates.
+ * statements run unchecked, and must not add duplicates.
+ *
+ * <p>No query may use such an index while it is unique, because it would stop at the first
+ * duplicate. So the {@link InsertSource} runs before the index is declared unique. If a trigger or
+ * an upsert clause reads the index, it stays plain, and a partial copy checks the new rows.
  */
 final class ViolatedIndexes {
+  private static final String COPY_PREFIX = "_syncline_check_";
+
   private final Database database;
   private final Consumer<Runnable> schemaEditor;
   private final List<String> indexNames = new ArrayList<>();
 
-  /** Those of {@link #indexNames} that are declared unique. */
+  /** Those of {@link #indexNames} and {@link #copyNames} that are declared unique. */
   private final List<String> uniqueNames = new ArrayList<>();
+
+  /** The results of {@link #createCopy}, which exist until a sequence of INSERT statements ends. */
+  private final Set<String> copyNames = new HashSet<>();
 
   /** Present during a sequence of INSERT statements, which cannot change the schema. */
   private @Nullable ObjectDependencies dependencies;
@@ -69,13 +78,15 @@ final class ViolatedIndexes {
     return indexNames.stream().anyMatch(indexName -> SqlText.isSameName(indexName, name));
   }
 
-  /** Call before {@code statement} runs. */
-  void prepareStatement(SqlStatement statement) {
+  /** Call before {@code entry} runs. Returns what to run instead. */
+  MigrationScript.Entry prepareStatement(MigrationScript.Entry entry) {
+    SqlStatement statement = entry.parsed();
     if (dependencies == null || !isInsert(statement)) {
       dependencies = null;
       tableNamesByIndex.clear();
       rootPagesByIndex.clear();
       setUniqueNames(List.of());
+      dropCopies();
       // The previous statement may have dropped an index whose name this one reuses.
       indexNames.removeIf(name -> SchemaObject.find(database, "index", name).isEmpty());
       knownDuplicates.keySet().retainAll(indexNames);
@@ -85,60 +96,103 @@ final class ViolatedIndexes {
       declareIndexes(resolvedNames, true);
       indexNames.forEach(name -> rootPagesByIndex.put(name, readRootPage(name)));
     }
-    if (isInsert(statement) && !indexNames.isEmpty()) {
-      setUniqueNames(listCheckedIndexNames(statement));
-      uncheckReadIndexes(statement);
-    }
-
+    String sql = isInsert(statement) && !indexNames.isEmpty() ? prepareInsert(entry) : entry.sql();
     if (statement.getKind().isDefinition() || statement.containsSequence("DELETE", "FROM")) {
       checkDuplicateCounts();
     } else if (!isInsert(statement) && canRewriteRows(statement)) {
       indexNames.forEach(name -> duplicateCounts.computeIfAbsent(name, this::countDuplicates));
     }
+    return new MigrationScript.Entry(
+        sql, entry.line(), statement, entry.isOutline(), entry.isRebuildDrop());
   }
 
-  /** Returns the indexes of the tables that {@code insert} can write, also through triggers. */
-  private List<String> listCheckedIndexNames(SqlStatement insert) {
+  /** Declares the indexes of the tables that {@code insert} can write, and returns its SQL. */
+  private String prepareInsert(MigrationScript.Entry insert) {
     if (dependencies == null) {
       dependencies = new ObjectDependencies(SchemaObject.readApplicationObjects(database));
     }
-    Set<String> writtenNames = dependencies.findWrittenNames(insert);
-    return indexNames.stream()
-        .filter(
-            name ->
-                writtenNames.contains(tableNamesByIndex.computeIfAbsent(name, this::readTableName)))
-        .toList();
+    Set<String> writtenNames = dependencies.findWrittenNames(insert.parsed());
+    List<String> names =
+        indexNames.stream().filter(name -> writtenNames.contains(getTableName(name))).toList();
+    List<SqlStatement> statements = dependencies.listReachedStatements(insert.parsed());
+    if (names.stream()
+        .noneMatch(name -> insert.isOutline() || canReadTable(statements, getTableName(name)))) {
+      setUniqueNames(names);
+      return insert.sql();
+    }
+    setUniqueNames(List.of());
+    InsertSource.dropRows(database);
+    String sql =
+        InsertSource.parse(insert.sql()).map(rows -> rows.storeRows(database)).orElse(insert.sql());
+    // Only the plain index shows a join that SQLite omits for a unique one.
+    Set<Long> rootPages = new HashSet<>(findReadRootPages(sql).orElse(Set.of()));
+    setUniqueNames(names);
+    findReadRootPages(sql).ifPresent(rootPages::addAll);
+    List<String> readNames =
+        names.stream().filter(name -> rootPages.contains(rootPagesByIndex.get(name))).toList();
+    if (!readNames.isEmpty()) {
+      setUniqueNames(List.of());
+      setUniqueNames(
+          names.stream().map(name -> readNames.contains(name) ? createCopy(name) : name).toList());
+      if (findReadRootPages(sql).isEmpty()) {
+        throw new SynclineException(
+            Text.format(
+                "a trigger or upsert clause reads rows that violate the UNIQUE index %s, which is also a conflict target; first resolve the duplicates that `syncline violations` lists",
+                String.join(" or ", readNames)));
+      }
+    }
+    return sql;
   }
 
-  /** Makes each index plain through which {@code insert} reads a table that it also writes. */
-  private void uncheckReadIndexes(SqlStatement insert) {
-    if (uniqueNames.isEmpty()) {
-      return;
-    }
-    Set<Long> rootPages = findReadRootPages(insert).orElse(Set.of());
-    List<String> readNames =
-        uniqueNames.stream()
-            .filter(name -> rootPages.contains(rootPagesByIndex.get(name)))
-            .toList();
-    if (readNames.isEmpty()) {
-      return;
-    }
-    setUniqueNames(uniqueNames.stream().filter(name -> !readNames.contains(name)).toList());
-    if (findReadRootPages(insert).isEmpty()) {
-      throw new SynclineException(
+  /** Returns false if {@code statements} name the table only as the target of an INSERT. */
+  private static boolean canReadTable(List<SqlStatement> statements, String tableName) {
+    return statements.stream()
+        .map(SqlStatement::getTokens)
+        .anyMatch(
+            tokens ->
+                IntStream.range(1, tokens.size())
+                    .anyMatch(
+                        index ->
+                            SqlText.isSameName(tokens.get(index).getName(), tableName)
+                                && !tokens.get(index - 1).matches("INTO")));
+  }
+
+  /** Returns a copy of the index {@code name} with a condition that no query implies. */
+  private String createCopy(String name) {
+    String copyName = COPY_PREFIX + name;
+    if (copyNames.add(copyName)) {
+      SchemaObject index = SchemaObject.find(database, "index", name).orElseThrow();
+      database.executeScript(
           Text.format(
-              "an INSERT reads rows that violate the UNIQUE index %s, which is also its conflict target; first resolve the duplicates that `syncline violations` lists",
-              String.join(" or ", readNames)));
+              "CREATE INDEX main.%s ON %s(%s) WHERE (%s) AND '%s' != ''",
+              SqlText.quoteIdentifier(copyName),
+              SqlText.quoteIdentifier(index.tableName()),
+              String.join(", ", formatTerms(index)),
+              formatPredicate(index),
+              COPY_PREFIX));
     }
-    readNames.forEach(name -> duplicateCounts.computeIfAbsent(name, this::countDuplicates));
+    return copyName;
+  }
+
+  private void dropCopies() {
+    InsertSource.dropRows(database);
+    copyNames.forEach(
+        name -> database.executeScript("DROP INDEX main." + SqlText.quoteIdentifier(name)));
+    copyNames.clear();
+  }
+
+  /** Call after the last statement. */
+  void finishScript() {
+    dropCopies();
+    checkDuplicateCounts();
   }
 
   /**
-   * Returns the b-trees that {@code insert} and its triggers read; empty if it does not compile.
+   * Returns the b-trees that {@code insertSql} and its triggers read; empty if it does not compile.
    */
-  private Optional<Set<Long>> findReadRootPages(SqlStatement insert) {
+  private Optional<Set<Long>> findReadRootPages(String insertSql) {
     Set<Long> rootPages = new HashSet<>();
-    try (Statement row = database.prepare("EXPLAIN " + insert.getSql())) {
+    try (Statement row = database.prepare("EXPLAIN " + insertSql)) {
       while (row.step()) {
         boolean isMainDatabase = row.getInt(4) == 0;
         if (isMainDatabase && Set.of("OpenRead", "ReopenIdx").contains(row.getString(1))) {
@@ -158,6 +212,10 @@ final class ViolatedIndexes {
     return database.queryLong(
         "SELECT rootpage FROM sqlite_schema WHERE type = 'index' AND name = ? COLLATE NOCASE",
         indexName);
+  }
+
+  private String getTableName(String indexName) {
+    return tableNamesByIndex.computeIfAbsent(indexName, this::readTableName);
   }
 
   private String readTableName(String indexName) {
@@ -186,8 +244,8 @@ final class ViolatedIndexes {
                         name)));
   }
 
-  /** Refuses the file if unchecked statements added duplicates. Call after the last statement. */
-  void checkDuplicateCounts() {
+  /** Refuses the file if unchecked statements added duplicates. */
+  private void checkDuplicateCounts() {
     duplicateCounts.forEach(
         (name, previousCount) -> {
           if (countDuplicates(name) > previousCount) {
@@ -232,24 +290,32 @@ final class ViolatedIndexes {
   private String formatGroupQuery(String name, boolean hasParameters) {
     String condition = hasParameters ? " = ?" : " NOTNULL";
     SchemaObject index = SchemaObject.find(database, "index", name).orElseThrow();
-    IndexDefinition definition = IndexDefinition.parse(index.parseSql());
-    List<String> terms =
-        database.queryList(
-            "SELECT seqno, coll FROM pragma_index_xinfo(?) WHERE key",
-            row ->
-                Text.format(
-                    "(%s) COLLATE %s",
-                    SqlText.getSource(index.sql(), definition.terms().get(row.getInt(0))),
-                    SqlText.quoteIdentifier(row.getString(1))),
-            name);
+    List<String> terms = formatTerms(index);
     return Text.format(
         "SELECT count(*) - 1 AS _syncline_excess, %4$s FROM %s WHERE (%s) AND %s GROUP BY %4$s HAVING count(*) > 1",
         SqlText.quoteIdentifier(index.tableName()),
-        definition.predicate().isEmpty()
-            ? "1"
-            : SqlText.getSource(index.sql(), definition.predicate()),
+        formatPredicate(index),
         String.join(condition + " AND ", terms) + condition,
         String.join(", ", terms));
+  }
+
+  private List<String> formatTerms(SchemaObject index) {
+    IndexDefinition definition = IndexDefinition.parse(index.parseSql());
+    return database.queryList(
+        "SELECT seqno, coll FROM pragma_index_xinfo(?) WHERE key",
+        row ->
+            Text.format(
+                "(%s) COLLATE %s",
+                SqlText.getSource(index.sql(), definition.terms().get(row.getInt(0))),
+                SqlText.quoteIdentifier(row.getString(1))),
+        index.name());
+  }
+
+  private static String formatPredicate(SchemaObject index) {
+    IndexDefinition definition = IndexDefinition.parse(index.parseSql());
+    return definition.predicate().isEmpty()
+        ? "1"
+        : SqlText.getSource(index.sql(), definition.predicate());
   }
 
   private static boolean isInsert(SqlStatement statement) {

@@ -130,6 +130,24 @@ class FailedRunTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OR IGNORE INTO tag(name) SELECT upper(name) FROM tag WHERE name >= 'a'",
+        "INSERT INTO tag(name) SELECT upper(name) FROM tag WHERE name >= 'a' ON CONFLICT(name) DO NOTHING"
+      })
+  void insertThatReadsItsTableIgnoresLateDuplicate(String sql) {
+    fleet.publishMigration(
+        "CREATE TABLE tag(id INTEGER PRIMARY KEY, name TEXT UNIQUE); INSERT INTO tag VALUES (1, 'a')");
+    fleet.syncAll();
+    fleet.editRows(laptop, "INSERT INTO tag VALUES (10, 'b')");
+    fleet.editRows(fleet.getReplicas().get(2), "INSERT INTO tag VALUES (11, 'b')");
+    fleet.publishMigration(sql);
+    fleet.syncAll();
+    fleet.assertRows("SELECT name FROM tag", "'A'", "'B'", "'a'", "'b'", "'b'");
+    fleet.assertListedWrites();
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "ON DELETE RESTRICT, ON",
     "DEFERRABLE INITIALLY DEFERRED, ON",

@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DataStatementTest extends TwoSiteTest {
@@ -114,15 +115,57 @@ class DataStatementTest extends TwoSiteTest {
     assertThat(device.queryRows("SELECT id FROM copy ORDER BY id")).containsExactly("1", "2");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INSERT INTO tag SELECT id + 9, 'a' FROM tag WHERE a = 'x'",
-        "INSERT INTO tag SELECT id + 9, 'c' || id FROM tag WHERE a = 'x' ON CONFLICT(a) DO NOTHING"
-      })
-  void refusesInsertThatMustReadAndCheckIndexWithDuplicates(String sql) {
+  @Test
+  void refusesInsertThatReadsIndexWithDuplicatesAndAddsOne() {
     createDuplicateTags();
-    assertThatThrownBy(() -> migrateBothSites(sql)).hasMessageContaining("UNIQUE index tag_a");
+    assertThatThrownBy(
+            () -> migrateBothSites("INSERT INTO tag SELECT id + 9, 'a' FROM tag WHERE a = 'x'"))
+        .hasMessageContaining("UNIQUE constraint failed: tag.a");
+  }
+
+  @Test
+  void refusesUpsertClauseThatReadsDuplicatesOfItsConflictTarget() {
+    createDuplicateTags();
+    assertThatThrownBy(
+            () ->
+                migrateBothSites(
+                    "INSERT INTO tag VALUES (9, 'a') ON CONFLICT(a) DO UPDATE SET a = (SELECT count(*) FROM tag WHERE a = 'x')"))
+        .hasMessageContaining("UNIQUE index tag_a");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      INSERT OR IGNORE INTO tag SELECT id + 9, iif(id = 1, 'a', 'c') FROM tag WHERE a = 'x' # 1x,2x,3a,11c
+      INSERT OR IGNORE INTO tag(a) SELECT iif(id = 1, 'a', 'c') FROM tagged WHERE a = 'x' # 1x,2x,3a,4c
+      INSERT INTO tag SELECT id + 9, 'c' || id FROM tag WHERE a = 'x' ON CONFLICT(a) DO NOTHING # 1x,2x,3a,10c1,11c2
+      INSERT INTO tag AS t(a) SELECT 'c' FROM tag WHERE a = 'x' ON CONFLICT(a) DO UPDATE SET a = t.a || 'd' # 1x,2x,3a,4cd
+      WITH x AS (SELECT * FROM tag WHERE a = 'x') INSERT OR IGNORE INTO main.tag WITH y AS (SELECT * FROM x) SELECT id + 9, 'c' FROM y ORDER BY id DESC RETURNING 1 # 1x,2x,3a,11c
+      INSERT OR IGNORE INTO tag VALUES (4, 'a'), (5, (SELECT count(*) FROM tag WHERE a = 'x')) # 1x,2x,3a,52
+      INSERT INTO tag VALUES (9, 'a') ON CONFLICT DO UPDATE SET a = (SELECT count(*) FROM tag WHERE a = 'x') # 1x,2x,32
+      INSERT INTO tag SELECT 9 + row_number() OVER (), NULL FROM (SELECT 'x' AS b) LEFT JOIN tag ON a = b # 1x,2x,3a,10,11
+      INSERT INTO tag VALUES (7, 'b'); INSERT INTO tag SELECT last_insert_rowid() + id, NULL FROM tag WHERE a = 'x' # 1x,2x,3a,7b,8,9
+      CREATE TRIGGER add_tag AFTER INSERT ON copy BEGIN INSERT OR IGNORE INTO tag SELECT id + 9, iif(id = 1, 'a', 'c') FROM tag WHERE a = new.a; END; INSERT INTO copy VALUES (1, 'x'); INSERT INTO copy VALUES (2, 'x') # 1x,2x,3a,11c
+      CREATE TRIGGER add_tag AFTER INSERT ON copy BEGIN INSERT INTO tag SELECT 9 + row_number() OVER (), NULL FROM (SELECT 'x' AS b) LEFT JOIN tag ON a = b; END; INSERT INTO copy VALUES (1, 'x') # 1x,2x,3a,10,11
+      """)
+  void insertReadsAndChecksIndexWithDuplicates(String sql, String expectedRows) {
+    createDuplicateTags();
+    migrateBothSites(sql);
+    assertThat(device.queryRows("SELECT group_concat(id || coalesce(a, '') ORDER BY id) FROM tag"))
+        .containsExactly("'" + expectedRows + "'");
+  }
+
+  @Test
+  void longInsertReadsEveryDuplicate() {
+    createDuplicateTags();
+    migrateBothSites(
+        "INSERT INTO tag SELECT id + 9, 'c' || id FROM tag WHERE a = 'x' AND id IN (1, 2"
+            + ", 0".repeat(60_000)
+            + ")");
+    assertThat(device.queryRows("SELECT id FROM tag WHERE id > 3")).containsExactly("10", "11");
   }
 
   private void createDuplicateTags() {
