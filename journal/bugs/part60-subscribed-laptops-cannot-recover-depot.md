@@ -1,13 +1,18 @@
-# Subscribed laptops cannot replace the corrupt file of the only depot (part60, open)
+# Subscribed laptops could not replace the corrupt file of the only depot (part60)
 
 **Found by** an independent, model-run test of partitioned fleets.
 
-**Symptom.** `recover` refuses each laptop's snapshot with "this site needs all partitions", although the laptops together hold every partition. Nothing is lost.
+**Symptom.** `recover` refused each laptop's snapshot with "this site needs all partitions", although the laptops together held every partition.
 
-**Cause.** A corrupt `data.db` is replaced by one snapshot, which must cover the site's subscription.
+**Cause.** A corrupt `data.db` is replaced by one snapshot, which had to cover the site's subscription.
 
-**Options.** None was implemented. Widening the first snapshot is wrong: a later `mergeSnapshot` brings only rows that have clocks, so the depot would serve the other partitions without their adopted and collected rows. A fix must collect the snapshots in a staging file, copy the rows and collection cuts of each gained partition, and install the file once it covers every partition. It also needs a way to give up a partition that no laptop holds.
+**Fix.** `recover` stores the snapshots until they have every partition. It then migrates each, merges the depot's log into it, and takes each partition from a snapshot that has all the others' batches of it.
+`--allow-missing-partitions` gives up a partition that no laptop holds.
 
-**Workaround.** Restore a backup of the depot, and then run `recover` with each laptop's snapshot.
+**What failed.** Widening the first snapshot and merging the others was rejected by reading: a merge brings only rows that have clocks. The first version let the cut follow the applied vector, so the next
+`recover` refused a laptop that had just pushed.
 
-**Test.** `tests/system/partitions/recover_refuses_laptops_of_corrupt_depot.py`, an expected failure.
+**Cost.** Disk space for two copies of each snapshot. The depot gets the latest horizon of the laptops, so older unsent edits need the runbook's "Headquarters has lost old timestamps". If no snapshot has all batches
+of a partition, which needs a truncated log or a late edit, `recover` refuses and names `restore`. Speed was not measured.
+
+**Tests.** `partitions/recover_refuses_laptops_of_corrupt_depot.py`, `partitions/recover_combines_unequal_snapshots.py`.

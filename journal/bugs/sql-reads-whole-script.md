@@ -8,6 +8,6 @@
 
 **Fix.** It splits the input as it reads, and moves the text of writes beyond 16 MiB to a temporary file. A replay reads unsealed values from the tables, and passes values above 1 MiB through a temporary table.
 
-**Cost.** Free disk space of the script's size. One statement is still held several times: a text of 32 million characters outside Latin-1 exceeds the default heap, and the error names `JAVA_OPTS` (rec54). An exported text of 33.4 million digits and one euro sign did not.
+**Cost.** Free disk space of the script's size. One statement is still [held several times](rec54-large-text-exhausts-heap.md).
 
 **Tests.** `export_of_photos_exhausts_sql_heap.py`.

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,6 +59,8 @@ public final class ExportReplay implements AutoCloseable {
   private static final int MAX_LITERAL_BYTES = 1 << 20;
   private static final String LARGE_VALUE_TABLE = "temp.replayed_large_value";
   private static final Pattern BLOB_LITERAL = Pattern.compile("[xX]'(?:\\p{XDigit}{2})*+'");
+  private static final Pattern ENCODED_TEXT =
+      Pattern.compile("CAST\\((" + BLOB_LITERAL + ") AS TEXT\\)");
 
   /** A write without an OR clause, which would need the UNIQUE constraints. */
   private static final Pattern PLAIN_WRITE =
@@ -228,6 +231,10 @@ public final class ExportReplay implements AutoCloseable {
   private Value evaluateExpression(String sql) {
     if (BLOB_LITERAL.matcher(sql).matches()) { // SQLite would need two more copies of the text.
       return Value.ofBlob(HexFormat.of().parseHex(sql, 2, sql.length() - 1));
+    }
+    Matcher text = ENCODED_TEXT.matcher(sql);
+    if (text.matches()) {
+      return Value.ofText(HexFormat.of().parseHex(sql, text.start(1) + 2, text.end(1) - 1));
     }
     try (Statement query = replica.getDatabase().prepare("SELECT " + sql)) {
       query.step();

@@ -15,6 +15,11 @@ final class SqlLiterals {
   /** Stays far below SQLite's limit on the depth of an expression. */
   private static final int MAX_CONCATENATION_COUNT = 100;
 
+  /**
+   * Each copy of a quoted text takes up to 4 bytes of heap per byte, and of a hexadecimal one 2.
+   */
+  private static final int MAX_QUOTED_TEXT_BYTES = 8 << 20;
+
   private static final int FRACTION_BITS = 52;
   private static final int MAX_SHIFT_BITS = 62;
 
@@ -32,12 +37,19 @@ final class SqlLiterals {
   }
 
   private static String formatText(TextValue text) {
+    if (text.getByteCount() > MAX_QUOTED_TEXT_BYTES) {
+      return formatEncodedText(text);
+    }
     Matcher controls = CONTROL_CHARACTER.matcher(text.toString());
     if (!Value.ofText(text.toObject()).equals(text)
         || controls.results().count() > MAX_CONCATENATION_COUNT) {
-      return "CAST(" + Value.ofBlob(text.getBytes()) + " AS TEXT)";
+      return formatEncodedText(text);
     }
     return controls.replaceAll(match -> "' || char(" + (int) match.group().charAt(0) + ") || '");
+  }
+
+  private static String formatEncodedText(TextValue text) {
+    return "CAST(" + Value.ofBlob(text.getBytes()) + " AS TEXT)";
   }
 
   /** SQLite rounds some decimal literals wrongly, but scales by powers of two exactly. */

@@ -35,6 +35,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Copies the part of a replica that a subscribed site may hold to a new file, from one read
@@ -89,6 +90,16 @@ public final class SubscriptionCopier {
    */
   static boolean tryCopyReplica(
       Database replica, Path targetFile, Subscription subscription, Clock clock) {
+    return tryCopyReplica(replica, targetFile, subscription, clock, (target, catalog) -> {});
+  }
+
+  /** Calls {@code rowInserter} while the copy has its rows, and no indexes or triggers yet. */
+  static boolean tryCopyReplica(
+      Database replica,
+      Path targetFile,
+      Subscription subscription,
+      Clock clock,
+      BiConsumer<Database, Catalog> rowInserter) {
     try (Database source = Database.openReadOnly(replica.getFile());
         Database target = Database.createWithoutSchema(targetFile)) {
       for (String name : List.of("page_size", "auto_vacuum", "user_version", "application_id")) {
@@ -112,7 +123,8 @@ public final class SubscriptionCopier {
                           return new Outbox(source, siteId, clock).isEmpty()
                                   && replica.queryLong("PRAGMA data_version") == dataVersion
                               ? Optional.of(
-                                  copier.copyContents(new ReplicaSchema(source, siteId, clock)))
+                                  copier.copyContents(
+                                      new ReplicaSchema(source, siteId, clock), rowInserter))
                               : Optional.empty();
                         }));
         if (catalog.isPresent()) {
@@ -179,7 +191,7 @@ public final class SubscriptionCopier {
     }
   }
 
-  private Catalog copyContents(ReplicaSchema schema) {
+  private Catalog copyContents(ReplicaSchema schema, BiConsumer<Database, Catalog> rowInserter) {
     Catalog catalog = schema.getCatalog();
     Set<String> replicatedKeys = new SchemaBaseline(source).readEntries().keySet();
     List<SchemaObject> objects =
@@ -205,6 +217,7 @@ public final class SubscriptionCopier {
     ROW_TABLES.forEach(name -> copyRowEntries(name, catalog));
     copyBatches();
     copyProgress();
+    rowInserter.accept(target, catalog);
     objects.stream()
         .filter(SchemaObject::isIndex)
         .map(SchemaObject::sql)

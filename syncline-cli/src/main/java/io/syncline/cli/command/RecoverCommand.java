@@ -2,6 +2,7 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
+import io.syncline.core.util.Text;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.sync.depot.RecoveredBatches;
 import io.syncline.sync.runtime.Futures;
@@ -12,6 +13,7 @@ import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ClockStepDetector;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,20 +41,32 @@ final class RecoverCommand extends SiteCommand {
           "When FILE was written, by another clock than its device's, in ISO 8601 with its UTC offset. Needed for unsent edits of a device that has rebooted or slept since its last sync.")
   @Nullable OffsetDateTime writeTime;
 
+  @Option(
+      names = "--allow-missing-partitions",
+      description =
+          "Replace a depot's corrupt data.db although the snapshots so far lack some partitions. Their rows are lost, except for the edits in the log.")
+  boolean allowsMissingPartitions;
+
   @Mixin ReportOption reportOption;
 
   @Override
   int runOnSite(Site site) {
-    SnapshotFile.importSnapshot(
-        site,
-        file,
-        writeTime == null ? null : writeTime.toInstant(),
-        batchFiles -> RecoveredBatches.appendBatches(site, batchFiles),
-        outbox -> recordClockRefusal(site, outbox));
+    List<String> missingNames =
+        SnapshotFile.importSnapshot(
+            site,
+            file,
+            writeTime == null ? null : writeTime.toInstant(),
+            allowsMissingPartitions,
+            batchFiles -> RecoveredBatches.appendBatches(site, batchFiles),
+            outbox -> recordClockRefusal(site, outbox));
     reportOption.printOutcome(
         getContext(),
-        new Report().addField("file", file),
-        "Merged " + file + " into " + site.getDatabaseFile() + ".");
+        new Report().addField("file", file).addField("missing_partitions", missingNames),
+        !missingNames.isEmpty()
+            ? Text.format(
+                "Stored %s. %s is not replaced yet: run 'syncline recover' with snapshots of the partitions %s, or with --allow-missing-partitions if no site has them.",
+                file, site.getDatabaseFile(), missingNames)
+            : "Merged " + file + " into " + site.getDatabaseFile() + ".");
     return ExitCode.DONE;
   }
 

@@ -136,6 +136,12 @@ public final class CollectionCuts {
     storeCheckpoints(checkpoints);
   }
 
+  /** Stores the {@code horizon} of combined snapshots, with the applied vector as its cut. */
+  public void resetHorizon(GarbageCollectionHorizon horizon) {
+    clearCheckpoints();
+    moveHorizon(horizon, horizon);
+  }
+
   /** Makes every other replica count as having what this one has collected. */
   void clearCut() {
     storeCheckpoints(

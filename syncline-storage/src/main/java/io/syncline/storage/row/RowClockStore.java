@@ -142,16 +142,24 @@ public final class RowClockStore {
    * source}.
    */
   public void copyClocks(SubscribedRows rows, Database source) {
-    replaceRuns(
-        rows.table().getId(),
-        (runs, writer) ->
-            rows.forEachEntry(
-                source,
-                RowKey.MINIMUM,
-                (key, entry) -> {
-                  entry.copyEntry(writer);
-                  return true;
-                }));
+    deleteClocks(rows.table());
+    addClocks(rows, source);
+  }
+
+  /** Adds the clocks that {@code rows} have in {@code source}, as the newest run of their table. */
+  public void addClocks(SubscribedRows rows, Database source) {
+    RowClocks clocks = new RowClocks(database);
+    TableRuns runs = clocks.getRuns(rows.table().getId(), database);
+    ClockRunWriter writer = clocks.createFlushingWriter(runs);
+    rows.forEachEntry(
+        source,
+        RowKey.MINIMUM,
+        (key, entry) -> {
+          entry.copyEntry(writer);
+          return true;
+        });
+    runs.addRun(writer);
+    clocks.flushBlocks();
   }
 
   /** Replaces the clocks of {@code table} with those that {@code filter} writes. */

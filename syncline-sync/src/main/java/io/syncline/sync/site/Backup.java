@@ -180,6 +180,7 @@ public final class Backup {
           .overwriteFrom(staged.directory().resolve(database.getFileName()));
     }
     Files.deleteIfExists(layout.getCorruptionMarkerFile());
+    DurableFiles.deleteRecursively(layout.getPartialSnapshotDirectory());
     return replaced;
   }
 

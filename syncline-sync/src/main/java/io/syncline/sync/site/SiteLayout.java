@@ -35,6 +35,10 @@ public record SiteLayout(Path directory) {
     return getSnapshotDirectory().resolve("download.db");
   }
 
+  Path getPartialSnapshotDirectory() {
+    return getSnapshotDirectory().resolve("partial");
+  }
+
   Path getShadowDirectory() {
     return directory.resolve(ShadowFiles.DIRECTORY_NAME);
   }

@@ -3,6 +3,7 @@ package io.syncline.sync.site;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.clock.ClockSample;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
@@ -173,6 +174,7 @@ public final class SnapshotFile {
         site,
         file,
         null,
+        /* allowsMissingPartitions= */ false,
         batchFiles -> {
           throw createUnsentEditsError(file);
         },
@@ -184,11 +186,14 @@ public final class SnapshotFile {
    * before the merge. Calls {@code clockCheckRecorder} before it seals edits of a corrupt file.
    *
    * @param writeTime when the file was written, by another clock than its device's; or null
+   * @param allowsMissingPartitions as in {@link PartialSnapshots#addSnapshot}
+   * @return the partitions whose snapshots must follow before {@code data.db} is replaced
    */
-  public static void importSnapshot(
+  public static List<String> importSnapshot(
       Site site,
       Path file,
       @Nullable Instant writeTime,
+      boolean allowsMissingPartitions,
       Consumer<List<Path>> batchPublisher,
       Consumer<Outbox> clockCheckRecorder) {
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
@@ -201,19 +206,29 @@ public final class SnapshotFile {
               TransferProgress.NONE,
               deviceClock -> deviceClock.checkTime(file, site.getClock(), writeTime));
       boolean isInstalled = new CorruptDatabase(site).confirmCorruption() || !site.hasDatabase();
-      SubscriptionCopier.restrictSnapshot(
-          snapshot,
-          isInstalled
-              ? site.getSubscription()
-              : SubscriptionCopier.readSubscription(site.getDatabaseFile())
-                  .intersectWith(SubscriptionCopier.readSubscription(snapshot)),
-          site.getClock());
+      Subscription held = SubscriptionCopier.readSubscription(snapshot);
+      boolean isPartial = isInstalled && site.getIdentity().role().isDepot() && !held.isAll();
+      if (!isPartial) {
+        SubscriptionCopier.restrictSnapshot(
+            snapshot,
+            isInstalled
+                ? site.getSubscription()
+                : SubscriptionCopier.readSubscription(site.getDatabaseFile()).intersectWith(held),
+            site.getClock());
+      }
       if (!batchFiles.isEmpty()) {
         batchPublisher.accept(batchFiles);
       }
+      if (isPartial) {
+        List<String> missingNames =
+            new PartialSnapshots(site).addSnapshot(snapshot, allowsMissingPartitions);
+        if (!missingNames.isEmpty() && !allowsMissingPartitions) {
+          return missingNames;
+        }
+      }
       if (isInstalled) {
         site.installSnapshot(snapshot, clockCheckRecorder);
-        return;
+        return List.of();
       }
       try (Replica replica = site.openReplica()) {
         site.applyMigrations(replica);
@@ -221,6 +236,7 @@ public final class SnapshotFile {
             snapshot, replica.getDatabase(), replica.getOutbox(), replica.getSchema().getCatalog());
         replica.mergeSnapshot(snapshot);
       }
+      return List.of();
     }
   }
 

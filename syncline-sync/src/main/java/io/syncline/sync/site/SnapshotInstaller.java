@@ -127,6 +127,7 @@ public final class SnapshotInstaller {
             PlainDatabaseTransfer::copyObjects);
       }
       Files.deleteIfExists(layout.getCorruptionMarkerFile());
+      DurableFiles.deleteRecursively(layout.getPartialSnapshotDirectory());
     } catch (IOException e) {
       throw FileFailures.describeFailure("replace", file, e);
     } finally {
