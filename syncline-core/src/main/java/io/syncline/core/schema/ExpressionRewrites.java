@@ -116,18 +116,7 @@ public final class ExpressionRewrites {
   }
 
   private static void normalizeZero(TokenEditor editor, ExpressionNode node) {
-    if (node.hasOperation(
-            "case",
-            "coalesce",
-            "ifnull",
-            "nullif",
-            "min",
-            "max",
-            "collate",
-            "likely",
-            "unlikely",
-            "likelihood")
-        || (node.hasOperation("+") && node.operands().size() == 1)) {
+    if (node.returnsOperand() || (node.hasOperation("+") && node.operands().size() == 1)) {
       for (int index = 0; index < node.operands().size(); index++) {
         if (!node.isCaseCondition(index)) {
           normalizeZero(editor, node.getOperand(index));

@@ -89,21 +89,8 @@ final class ValueDependence {
   void addPatternOperand(ExpressionNode operand) {
     if (operand.hasOperation(ExpressionNode.COLUMN)) {
       conditions.add("typeof(" + formatNode(operand) + ") = 'blob'");
-    } else if (operand.hasOperation(
-        "case",
-        "coalesce",
-        "ifnull",
-        "nullif",
-        "min",
-        "max",
-        "collate",
-        "likelihood",
-        "likely",
-        "unlikely",
-        "+",
-        "replace",
-        "substr",
-        "substring")) {
+    } else if (operand.returnsOperand()
+        || operand.hasOperation("+", "replace", "substr", "substring")) {
       operand.operands().forEach(this::addPatternOperand);
     }
   }

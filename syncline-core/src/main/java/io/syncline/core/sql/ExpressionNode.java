@@ -26,6 +26,21 @@ public record ExpressionNode(String operation, List<ExpressionNode> operands, Li
     return List.of(operations).contains(operation);
   }
 
+  /** Returns whether the result is the unchanged value of an operand, or NULL. */
+  public boolean returnsOperand() {
+    return hasOperation(
+        "case",
+        "coalesce",
+        "ifnull",
+        "nullif",
+        "min",
+        "max",
+        "collate",
+        "likely",
+        "unlikely",
+        "likelihood");
+  }
+
   public ExpressionNode getOperand(int index) {
     return operands.get(index);
   }

@@ -46,17 +46,19 @@ public final class SiteIdBlocks {
   public static void reserveBlocks(ChainEntry.Builder entry, int idCount, RandomGenerator random) {
     BitSet reserved = decodeBlocks(entry.getReservedIdBlocks());
     BitSet owned = decodeBlocks(entry.getOwnedIdBlocks());
-    for (int remainingCount = idCount; remainingCount > 0; remainingCount -= BLOCK_SIZE) {
+    int remainingCount = idCount;
+    while (remainingCount > 0) {
       int[] freeBlocks = IntStream.range(0, BLOCK_COUNT).filter(b -> !reserved.get(b)).toArray();
       if (freeBlocks.length == 0) {
         throw new SynclineException(
             Text.format(
                 "cannot enroll %d more sites: all %d site ids of the fleet are reserved",
-                remainingCount, SiteIdentity.MAX_SITE_ID));
+                remainingCount, Migration.MIN_RESERVED_SITE_ID - 1));
       }
       int block = freeBlocks[random.nextInt(freeBlocks.length)];
       reserved.set(block);
       owned.set(block);
+      remainingCount -= Math.min(BLOCK_SIZE, Migration.MIN_RESERVED_SITE_ID - block * BLOCK_SIZE);
     }
     entry.setReservedIdBlocks(encodeBlocks(reserved)).setOwnedIdBlocks(encodeBlocks(owned));
   }
