@@ -10,13 +10,12 @@ import org.sqlite.core.Codes;
 import org.sqlite.core.CoreResultSet;
 import org.sqlite.core.CoreStatement;
 import org.sqlite.core.DB;
-import org.sqlite.core.SafeStmtPtr;
 
 /**
  * The queries of one connection that may hold a read snapshot. SQLite fails a write at once if that
  * snapshot is stale or the write lock is taken, so such a write first detaches them: it moves their
  * remaining rows to a {@link RowBuffer}. A result set of sqlite-jdbc reads through its statement's
- * native pointer, so replacing that pointer redirects every accessor.
+ * native pointer, so a {@link QueryPointer} redirects every accessor.
  */
 final class OpenQueries {
   /** A statement's state that sqlite-jdbc shows only to subclasses. */
@@ -37,13 +36,12 @@ final class OpenQueries {
     <T> T callWithQueryTimeout(SqlCall<T> call) throws SQLException;
   }
 
-  private record DetachedQuery(SafeStmtPtr originalPointer, RowBuffer.Rows rows) {}
-
   private final RowBuffer buffer = new RowBuffer();
   private final Map<CoreStatement, Query> attachedQueries = new HashMap<>();
-  private final Map<CoreStatement, DetachedQuery> detachedQueries = new HashMap<>();
+  private final Map<CoreStatement, RowBuffer.Rows> detachedQueries = new HashMap<>();
 
   synchronized <T extends CoreStatement & Query> void addQuery(T query) {
+    QueryPointer.installPointer(query);
     attachedQueries.put(query, query);
   }
 
@@ -61,10 +59,10 @@ final class OpenQueries {
   /** Call before {@code statement} closes. */
   synchronized void removeQuery(CoreStatement statement) throws SQLException {
     attachedQueries.remove(statement);
-    DetachedQuery detached = detachedQueries.remove(statement);
-    if (detached != null) {
-      statement.pointer = detached.originalPointer;
-      detached.rows.deleteRows();
+    QueryPointer.restorePointer(statement);
+    RowBuffer.Rows copy = detachedQueries.remove(statement);
+    if (copy != null) {
+      copy.deleteRows();
     }
   }
 
@@ -90,8 +88,8 @@ final class OpenQueries {
   /** Returns the last {@code columnCount} values of each row that {@link #finishWrite} buffered. */
   synchronized List<Object[]> readLastColumns(CoreStatement statement, int columnCount)
       throws SQLException {
-    DetachedQuery detached = detachedQueries.get(statement);
-    return detached == null ? List.of() : detached.rows.readLastColumns(columnCount);
+    RowBuffer.Rows copy = detachedQueries.get(statement);
+    return copy == null ? List.of() : copy.readLastColumns(columnCount);
   }
 
   /** Returns whether an unfinished query holds a read snapshot. */
@@ -111,12 +109,14 @@ final class OpenQueries {
     int previousCount = detachedQueries.size();
     for (CoreStatement statement : List.copyOf(attachedQueries.keySet())) {
       Query query = attachedQueries.remove(statement);
-      if (query != null && !statement.pointer.isClosed() && isUnfinished(query)) {
-        try {
-          detachQuery(statement, query.getRows());
-        } catch (SQLException e) {
-          SynclineResultSet.abortRows(statement, query.getRows());
-          throw e;
+      synchronized (statement.getDatabase()) { // Another thread can be reading the last row.
+        if (query != null && !statement.pointer.isClosed() && isUnfinished(query)) {
+          try {
+            detachQuery(statement, query.getRows());
+          } catch (SQLException e) {
+            SynclineResultSet.abortRows(statement, query.getRows());
+            throw e;
+          }
         }
       }
     }
@@ -160,8 +160,6 @@ final class OpenQueries {
     if (rows.isOpen()) {
       rows.checkMeta(); // Caches nullability, which the copy lacks.
     }
-    RowBuffer.Rows copy = buffer.copyRows(statement.pointer);
-    detachedQueries.put(statement, new DetachedQuery(statement.pointer, copy));
-    statement.pointer = copy.pointer;
+    detachedQueries.put(statement, QueryPointer.installPointer(statement).redirectToCopy(buffer));
   }
 }

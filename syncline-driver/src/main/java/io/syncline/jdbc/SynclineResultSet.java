@@ -4,6 +4,7 @@ import io.syncline.core.util.Text;
 import java.lang.reflect.Field;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
+import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.sqlite.core.CoreResultSet;
@@ -70,11 +71,14 @@ final class SynclineResultSet extends JDBC4ResultSet {
 
   @Override
   public boolean next() throws SQLException {
-    if (isAborted) {
-      throw new SQLException(
-          "the result was closed by an error or a cancellation; run the query again");
+    boolean hasRow;
+    synchronized (getDatabase()) { // Another thread's write can detach or abort the query.
+      if (isAborted) {
+        throw new SQLException(
+            "the result was closed by an error or a cancellation; run the query again");
+      }
+      hasRow = super.next();
     }
-    boolean hasRow = super.next();
     if (locks != null && (!hasRow || locks.hasKnownLoss())) {
       ConnectionLocks unverifiedLocks = locks;
       locks = null;
@@ -90,7 +94,15 @@ final class SynclineResultSet extends JDBC4ResultSet {
     isAborted = false;
     ConnectionLocks unverifiedLocks = row > 1 ? locks : null; // The execution read the first row.
     locks = null;
-    super.close();
+    // sqlite-jdbc would close the statement under this monitor, which OpenQueries locks second.
+    boolean closesStatement = closeStmt && !stmt.pointer.isClosed();
+    closeStmt = false;
+    synchronized (getDatabase()) {
+      super.close();
+    }
+    if (closesStatement) {
+      ((Statement) stmt).close();
+    }
     if (unverifiedLocks != null && !stmt.conn.isClosed()) {
       unverifiedLocks.checkRows();
     }
