@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +89,7 @@ class ViolationReviewTest {
   void convertsAcknowledgementsByDescription() {
     new Acknowledgements(ana.getDatabase())
         .markViolations(
-            createReview().listOpenEntries(false).stream()
+            createReview().readOpenEntries(false, 10).entries().stream()
                 .map(entry -> entry.id().withConstraint(entry.violation().constraint()))
                 .toList(),
             true);
@@ -100,9 +101,32 @@ class ViolationReviewTest {
     assertThat(countOpenEntries()).isZero();
   }
 
+  @Tag("full")
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsAcknowledgesAndResolvesSeveralPages(boolean includesAllSites) {
+    fleet.commitBatch(
+        ana,
+        """
+        WITH RECURSIVE series(i) AS (SELECT 10 UNION ALL SELECT i + 1 FROM series LIMIT 45000)
+        INSERT INTO line(id, job_id) SELECT i, 1 FROM series""");
+    long violationCount = includesAllSites ? 45_004 : 45_003;
+    ViolationReview.Page page = createReview().readOpenEntries(includesAllSites, 5);
+    assertThat(page.totalCount()).isEqualTo(violationCount);
+    assertThat(page.entries()).extracting(entry -> entry.violation().kind()).hasSize(5).isSorted();
+    assertThat(createReview().markEntries(includesAllSites, ALL_ENTRIES, true))
+        .isEqualTo(violationCount);
+    assertThat(createReview().readOpenEntries(includesAllSites, 5).totalCount()).isZero();
+
+    fleet.commitBatch(ana, "INSERT INTO job VALUES (1)");
+    createReview().removeResolvedAcknowledgements();
+    fleet.commitBatch(ana, "DELETE FROM job");
+    assertThat(createReview().readOpenEntries(includesAllSites, 5).totalCount()).isEqualTo(45_001);
+  }
+
   private int countOpenEntries() {
     createReview().updateWarning();
-    return createReview().listOpenEntries(/* includesAllSites= */ false).size();
+    return createReview().readOpenEntries(/* includesAllSites= */ false, 10).entries().size();
   }
 
   private ViolationReview createReview() {

@@ -64,6 +64,7 @@ import io.syncline.storage.seal.SealPreparer;
 import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.PartitionStore;
+import io.syncline.storage.sqlite.PlannerStatistics;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import io.syncline.storage.upgrade.RekeyedRows;
 import java.nio.file.Path;
@@ -361,6 +362,9 @@ public final class Replica implements AutoCloseable {
    * them.
    */
   public void applyPendingMigrations() {
+    if (schema.isMigrationDue() && schema.findDrift().isEmpty()) {
+      outbox.prepareReconciliation(schema::getCatalog);
+    }
     changeReporter.runAndReportMigrations(
         () -> {
           if (siteId == Migration.AUTHOR_SITE_ID) {
@@ -702,6 +706,7 @@ public final class Replica implements AutoCloseable {
   }
 
   private Merger getMerger() {
+    PlannerStatistics.deleteSingleRowStatistics(database);
     if (merger == null) {
       merger = new Merger(database.getFile(), siteId, clock, scheduler, executors, writerMode);
     }

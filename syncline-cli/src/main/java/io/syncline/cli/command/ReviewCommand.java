@@ -44,6 +44,9 @@ final class ReviewCommand extends ReplicaCommand {
     reportOption.printReport(getContext(), StatusReport.addUnexaminedPeriod(report, site, replica));
     if (page.totalCount() > limitOption.getLimit()) {
       printWarning("only the first " + limitOption.getLimit() + " are listed; raise --limit");
+    } else if (page.totalCount() > page.listedCount()) {
+      printWarning(
+          "only " + page.listedCount() + " are listed, because their values are very large");
     }
     return isChecking && page.totalCount() > 0 ? ExitCode.FAILED : ExitCode.DONE;
   }

@@ -47,6 +47,9 @@ final class RoundRequestServer implements AutoCloseable {
     List<Address> getDepots();
 
     @Nullable SyncProgress takeProgress();
+
+    /** Blocks while a thread of the watcher is blocked in a write to standard output or error. */
+    void flushOutput();
   }
 
   RoundRequestServer(Site site, RoundRunner runner) {
@@ -141,6 +144,8 @@ final class RoundRequestServer implements AutoCloseable {
         lineWriter.accept(LineKind.REFUSAL, String.valueOf(e.getMessage()));
         return;
       } catch (TimeoutException e) {
+        // A watcher that is blocked by a full pipe sends no heartbeat, so the requester times out.
+        runner.flushOutput();
         // The watcher logs a lock once, perhaps before this request.
         LockWait.findProblem(site.getDatabaseFile()).ifPresent(warningWriter);
         SyncProgress progress = runner.takeProgress();

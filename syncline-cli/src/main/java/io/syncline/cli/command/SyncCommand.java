@@ -293,6 +293,12 @@ final class SyncCommand extends SiteCommand {
     public @Nullable SyncProgress takeProgress() {
       return listener.lastProgress.getAndSet(null);
     }
+
+    @Override
+    public void flushOutput() {
+      getContext().standardOutput().flush();
+      getContext().standardError().flush();
+    }
   }
 
   /** Prints each round, and logs a failure unless it repeats the previous one. */

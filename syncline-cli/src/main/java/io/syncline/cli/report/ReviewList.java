@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * violations of all sites.
  */
 public final class ReviewList {
-  /** The first {@code entries} of {@code totalCount}. */
-  public record Page(long totalCount, ReportSource entries) {}
+  /** {@code entries} has the first {@code listedCount} of {@code totalCount}. */
+  public record Page(long totalCount, long listedCount, ReportSource entries) {}
 
   private final Replica replica;
   private final SiteNames names;
@@ -50,15 +50,17 @@ public final class ReviewList {
   }
 
   public Page readPage(int limit) {
-    List<ViolationReview.Entry> violationEntries = violations.listOpenEntries(isDepot);
+    ViolationReview.Page violationPage = violations.readOpenEntries(isDepot, limit);
     Conflicts conflicts = new Conflicts(replica.getDatabase());
     long droppedCount = replica.getStatus().droppedValueCount();
-    int droppedLimit = Math.max(0, limit - violationEntries.size());
+    long otherCount = droppedCount + conflicts.countConflicts();
+    int droppedLimit = (int) Math.max(0, limit - violationPage.totalCount());
     Catalog catalog = replica.getSchema().getCatalog();
     return new Page(
-        violationEntries.size() + droppedCount + conflicts.countConflicts(),
+        violationPage.totalCount() + otherCount,
+        violationPage.entries().size() + Math.min(droppedLimit, otherCount),
         consumer -> {
-          violationEntries.stream().limit(limit).map(this::describeViolation).forEach(consumer);
+          violationPage.entries().stream().map(this::describeViolation).forEach(consumer);
           replica
               .getQuarantine()
               .forEachDroppedValue(

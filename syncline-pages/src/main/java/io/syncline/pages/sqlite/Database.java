@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.SQLiteConfig;
@@ -225,6 +226,31 @@ public final class Database implements AutoCloseable {
     List<T> rows = new ArrayList<>();
     forEachRow(sql, row -> rows.add(mapper.apply(row)), parameters);
     return rows;
+  }
+
+  /**
+   * Like {@link #queryList}, but ends with the row at which the sum of {@code byteCounter} reaches
+   * {@code maxByteCount}.
+   */
+  public <T> List<T> queryPage(
+      String sql,
+      Function<Statement, T> mapper,
+      ToLongFunction<T> byteCounter,
+      long maxByteCount,
+      @Nullable Object... parameters) {
+    return useStatement(
+        sql,
+        parameters,
+        statement -> {
+          List<T> rows = new ArrayList<>();
+          long byteCount = 0;
+          while (byteCount < maxByteCount && statement.step()) {
+            T row = mapper.apply(statement);
+            rows.add(row);
+            byteCount += byteCounter.applyAsLong(row);
+          }
+          return rows;
+        });
   }
 
   public <T> Optional<T> queryFirst(

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +97,26 @@ class RowClockStoreTest {
 
     assertThat(stepCount).isBetween(2, expected.size() / 20);
     checkClocks(new RowClocks(database));
+  }
+
+  @Tag("full")
+  @ParameterizedTest
+  @ValueSource(ints = {400_000, 1_100_000})
+  void limitsBlockSizeAndHeightWithHugeKeys(int keySuffixLength) {
+    keySuffix = "x".repeat(keySuffixLength);
+    for (int runIndex = 0; runIndex < 3; runIndex++) {
+      RowClocks clocks = new RowClocks(database);
+      writeClocks(clocks.openCursor(TABLE), 6_000_000 / keySuffixLength);
+      clocks.flushBlocks();
+    }
+    do {
+      assertThat(database.queryLong("SELECT max(length(block)) FROM _syncline_clock_block"))
+          .isLessThan(3 << 20);
+      assertThat(database.queryLong("SELECT max(height) FROM _syncline_clock_run")).isLessThan(7);
+      checkClocks(new RowClocks(database));
+    } while (store.runCompactionStep(CATALOG, 50_000));
+    compactFully(new Catalog(2, List.of(createTable(2))));
+    assertThat(database.queryLong("SELECT count(*) FROM _syncline_clock_block")).isZero();
   }
 
   @Test

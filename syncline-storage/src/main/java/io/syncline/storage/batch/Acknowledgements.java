@@ -6,6 +6,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The conflicts and dropped values that a person has dealt with. This site's lists, counts and
@@ -20,6 +21,10 @@ public final class Acknowledgements {
 
   /** A violation has a {@code column_id} up to this, which identifies its constraint. */
   private static final int MAX_CONSTRAINT_ID = -100;
+
+  private static final String SELECTION_TABLE = "temp._syncline_selected_violation";
+  private static final int MAX_PAGE_ID_COUNT = 20_000;
+  private static final long MAX_PAGE_BYTES = 8 << 20;
 
   private final Database database;
 
@@ -52,6 +57,9 @@ public final class Acknowledgements {
 
   /** A row's violation of a constraint by the write at {@code clock}. */
   public record ViolationId(int tableId, RowKey key, long constraintCode, long clock) {
+    /** Precedes every id. */
+    public static final ViolationId MINIMUM = new ViolationId(-1, RowKey.MINIMUM, 0, 0);
+
     /** {@code constraint} is any text that identifies it within its table. */
     public ViolationId withConstraint(String constraint) {
       return new ViolationId(
@@ -116,16 +124,62 @@ public final class Acknowledgements {
         });
   }
 
-  /** Returns the acknowledged violations, by table and key. */
-  public List<ViolationId> listViolations() {
-    return database.queryList(
+  public boolean hasViolations() {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_acknowledged WHERE column_id <= ?", MAX_CONSTRAINT_ID)
+        != 0;
+  }
+
+  public boolean isAcknowledged(ViolationId id) {
+    return database.queryLong(
+            "SELECT 1 FROM _syncline_acknowledged WHERE (" + KEY_COLUMNS + ") = (?, ?, ?, ?)",
+            id.toParameters())
+        != 0;
+  }
+
+  /** Returns one page of the acknowledged violations after {@code previousId}, by table and key. */
+  public List<ViolationId> listViolations(ViolationId previousId) {
+    return readPage("main._syncline_acknowledged", previousId);
+  }
+
+  private List<ViolationId> readPage(String tableName, ViolationId previousId) {
+    return database.queryPage(
         Text.format(
-            "SELECT %1$s FROM _syncline_acknowledged WHERE column_id <= ? ORDER BY %1$s",
-            KEY_COLUMNS),
+            "SELECT %1$s FROM %2$s WHERE (%1$s) > (?, ?, ?, ?) AND column_id <= %3$d ORDER BY %1$s LIMIT %4$d",
+            KEY_COLUMNS, tableName, MAX_CONSTRAINT_ID, MAX_PAGE_ID_COUNT),
         row ->
             new ViolationId(
                 row.getInt(0), RowKey.fromBytes(row.getBytes(1)), row.getLong(2), row.getLong(3)),
-        MAX_CONSTRAINT_ID);
+        id -> id.key.getBytes().length,
+        MAX_PAGE_BYTES,
+        previousId.toParameters());
+  }
+
+  /**
+   * Like {@link #markEntries}, for the violations that {@code idSource} passes to its argument. It
+   * runs on a snapshot without the write lock; then each page of ids commits separately.
+   */
+  public long markViolations(Consumer<Consumer<ViolationId>> idSource, boolean isAcknowledged) {
+    database.executeScript(
+        Text.format(
+            "CREATE TABLE IF NOT EXISTS %1$s(%2$s, PRIMARY KEY(%2$s)) WITHOUT ROWID; DELETE FROM %1$s",
+            SELECTION_TABLE, KEY_COLUMNS));
+    database.callInSnapshot(
+        () -> {
+          idSource.accept(
+              id ->
+                  database.execute(
+                      "INSERT OR IGNORE INTO " + SELECTION_TABLE + " VALUES (?, ?, ?, ?)",
+                      id.toParameters()));
+          return true;
+        });
+    long changedCount = 0;
+    for (List<ViolationId> page = readPage(SELECTION_TABLE, ViolationId.MINIMUM);
+        !page.isEmpty();
+        page = readPage(SELECTION_TABLE, page.get(page.size() - 1))) {
+      changedCount += markViolations(page, isAcknowledged);
+    }
+    return changedCount;
   }
 
   /** Like {@link #markEntries}, for violations. */

@@ -152,6 +152,16 @@ record UniqueIndex(
   String formatDuplicateClauses() {
     List<String> terms = getTerms("t");
     List<String> groupTerms = getTerms("member");
+    if (isMasked() || !definition.predicate().isEmpty()) {
+      // A join could scan the table once for each duplicated value.
+      return Text.format(
+          "FROM %1$s AS t WHERE %2$s AND (%3$s) IN (SELECT %4$s FROM %1$s AS member WHERE %5$s GROUP BY %4$s HAVING count(*) > 1)",
+          table.getQuotedName(),
+          getPredicate("t"),
+          String.join(",", terms),
+          String.join(",", groupTerms),
+          getPredicate("member"));
+    }
     List<String> aliasedTerms = new ArrayList<>();
     List<String> conditions = new ArrayList<>(List.of(getPredicate("t")));
     for (int position = 0; position < terms.size(); position++) {
@@ -169,11 +179,17 @@ record UniqueIndex(
         String.join(" AND ", conditions));
   }
 
-  /** Like {@link #formatDuplicateClauses}, with one lookup for each row instead of a scan. */
+  /**
+   * Like {@link #formatDuplicateClauses}, with one lookup for each row instead of a scan. Returns
+   * an empty string if SQLite may not use the index for that lookup.
+   */
   String formatRowDuplicateClauses() {
+    if (isMasked() || (!definition.predicate().isEmpty() && indexHint.isEmpty())) {
+      return "";
+    }
     return Text.format(
-        "FROM %1$s AS t WHERE %2$s AND (SELECT count(*) FROM %1$s AS member WHERE %3$s) > 1",
-        table.getQuotedName(), getPredicate("t"), matchRows("member", "t"));
+        "FROM %1$s AS t WHERE %2$s AND (SELECT count(*) FROM %1$s AS member%3$s WHERE %4$s) > 1",
+        table.getQuotedName(), getPredicate("t"), indexHint, matchRows("member", "t"));
   }
 
   /** Like {@link #matchRows}, for the values that NEW will be stored with. The index is plain. */

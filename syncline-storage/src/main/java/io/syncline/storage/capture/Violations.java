@@ -2,6 +2,7 @@ package io.syncline.storage.capture;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
+import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Collation;
 import io.syncline.core.schema.Column;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,14 +35,16 @@ import java.util.stream.Stream;
  * disappears as soon as an edit resolves it. Each constraint costs a scan of its index or table.
  */
 public final class Violations {
-  private static final long MAX_LISTED_BYTES = 64 << 20;
+  /** A list of violations ends once its keys and values have this size. */
+  public static final long MAX_LISTED_BYTES = 64 << 20;
 
   /**
    * The rows {@code t} of a table that satisfy {@code clauses}, and the values to report.
    *
    * @param guardedClauses like {@code clauses}, but selects the rows that have {@link
    *     CheckFailures}
-   * @param rowClauses like {@code clauses}, but fast for a single row
+   * @param rowClauses like {@code clauses}, but fast for a single row; empty if only a scan can
+   *     test one
    * @param parentTableName empty unless the constraint is a foreign key
    */
   record Query(
@@ -81,6 +85,7 @@ public final class Violations {
 
   private final Database database;
   private final Catalog catalog;
+  private long scanCount;
 
   public Violations(Database database, Catalog catalog) {
     this.database = database;
@@ -118,9 +123,28 @@ public final class Violations {
         });
   }
 
+  /** Passes every violation of a replicated row, in the order of {@link #listViolations}. */
+  public void checkAllRows(Consumer<Violation> consumer) {
+    for (Query query : createReplicatedQueries()) {
+      if (query.kind == Kind.CHECK) {
+        try {
+          // A failure must occur before consumer has received a row.
+          if (database.queryLong("SELECT count(*) " + query.clauses) == 0) {
+            continue;
+          }
+        } catch (StorageException e) {
+          checkEachRow(query, e, consumer);
+          continue;
+        }
+      }
+      selectRows(query, query.clauses, -1, consumer);
+    }
+  }
+
   /**
    * Passes the violations of the rows that {@code keySource} gives to its second argument, for each
-   * replicated table. It scans no table.
+   * replicated table. It scans a table only once for each UNIQUE index that permits no lookup.
+   * {@code keySource} must run in a snapshot.
    */
   public void checkRows(
       BiConsumer<Table, Consumer<List<Value>>> keySource, Consumer<Violation> consumer) {
@@ -151,6 +175,10 @@ public final class Violations {
                         + table.getKeyColumns().get(index).keyCollation())
             .collect(Collectors.joining(" AND "));
     String testSql = Text.format("SELECT 1 %s AND %s", query.rowClauses, keyTest);
+    Predicate<List<Value>> rowTest =
+        query.rowClauses.isEmpty()
+            ? scanViolatingKeys(table, query)
+            : key -> isViolated(testSql, key);
     String valuesSql =
         Text.format(
             "SELECT %s FROM %s AS t WHERE %s",
@@ -158,11 +186,36 @@ public final class Violations {
             quoteIdentifier(query.tableName),
             keyTest);
     return key -> {
-      if (isViolated(testSql, key)) {
+      if (rowTest.test(key)) {
         database.forEachRow(
             valuesSql, row -> consumer.accept(readViolation(query, row)), key.toArray());
       }
     };
+  }
+
+  /**
+   * Stores the keys that {@code query} selects in a temporary table, and returns a lookup in it.
+   */
+  private Predicate<List<Value>> scanViolatingKeys(Table table, Query query) {
+    long scanId = ++scanCount;
+    database.execute(
+        "CREATE TABLE IF NOT EXISTS temp._syncline_violating_key(scan_id, row_key, PRIMARY KEY(scan_id, row_key)) WITHOUT ROWID");
+    database.execute("DELETE FROM temp._syncline_violating_key WHERE scan_id = ?", scanId);
+    selectRows(
+        query,
+        query.clauses,
+        -1,
+        violation ->
+            database.execute(
+                "INSERT INTO temp._syncline_violating_key VALUES (?, ?)",
+                scanId,
+                RowKey.of(table, violation.key()).getBytes()));
+    return key ->
+        database.queryLong(
+                "SELECT 1 FROM temp._syncline_violating_key WHERE scan_id = ? AND row_key = ?",
+                scanId,
+                RowKey.of(table, key).getBytes())
+            != 0;
   }
 
   private static Violation readViolation(Query query, Statement row) {
@@ -231,7 +284,7 @@ public final class Violations {
     }
   }
 
-  private static long countBytes(Violation violation) {
+  public static long countBytes(Violation violation) {
     return Stream.concat(violation.key().stream(), violation.values().stream())
         .mapToLong(value -> value instanceof Value.BytesValue bytes ? bytes.getBytes().length : 0)
         .sum();

@@ -320,6 +320,7 @@ final class PlanExecutor {
   /** Indexes the outbox before the write transaction, which then indexes only newer edits. */
   private void updateUnsealedIndex() {
     if (!stores.outbox.isEmpty()) {
+      stores.outbox.prepareReconciliation(stores.schema::getCatalog);
       stores.unsealedRows.updateIndex(stores.schema.getCatalog());
     }
   }

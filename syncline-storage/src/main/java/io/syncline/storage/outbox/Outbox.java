@@ -20,6 +20,7 @@ import io.syncline.storage.sqlite.InternalRowWriter;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ public final class Outbox {
 
   /** Bounds the time of {@link #countPendingEdits}, which applications poll. */
   private static final int MAX_EXAMINED_RECORD_COUNT = 5_000;
+
+  /** Fewer records are reconciled within a short transaction. */
+  private static final long MIN_PREPARED_RECORD_COUNT = 50_000;
 
   private final Database database;
   private final int siteId;
@@ -135,7 +139,7 @@ public final class Outbox {
    * With many unreconciled records it estimates those. Call it in a snapshot.
    */
   public long countPendingEdits(Catalog catalog) {
-    long sequence = database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
+    long sequence = getReconciledSequence();
     return getLastSequence() - sequence > MAX_EXAMINED_RECORD_COUNT
         ? database.queryLong(ESTIMATE_EDIT_COUNT_SQL)
         : getEditCount() + new Reconciler(database, catalog, sequence, null).repairRows();
@@ -167,8 +171,7 @@ public final class Outbox {
    * @return the number of appended edits
    */
   public int reconcileRows(Catalog catalog) {
-    long reconciledSequence =
-        database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
+    long reconciledSequence = getReconciledSequence();
     if (reconciledSequence == getLastSequence()) {
       return 0;
     }
@@ -181,13 +184,67 @@ public final class Outbox {
           reconciledSequence); // A repair belongs to one of those transactions.
     }
     markReconciled();
-    try (EditCursor edits = openCursor(createPosition(null), Long.MAX_VALUE, catalog)) {
-      if (edits.hasNext()) {
-        return appendedCount;
-      }
+    if (!hasEdit(catalog)) {
+      removeRecords(
+          getLastSequence(), 0); // Writes that changed nothing; no seal would remove them.
     }
-    removeRecords(getLastSequence(), 0); // Writes that changed nothing; no seal would remove them.
     return appendedCount;
+  }
+
+  private boolean hasEdit(Catalog catalog) {
+    try (EditCursor edits = openCursor(createPosition(null), Long.MAX_VALUE, catalog)) {
+      return edits.hasNext();
+    }
+  }
+
+  /**
+   * Examines many unreconciled writes without the write lock. If they need no repair, the next
+   * {@link #reconcileRows} examines only later ones. It has no effect inside a transaction.
+   */
+  public void prepareReconciliation(Supplier<Catalog> catalogSupplier) {
+    if (database.isInTransaction()
+        || getLastSequence() - getReconciledSequence() < MIN_PREPARED_RECORD_COUNT) {
+      return;
+    }
+    record Examination(
+        long firstSequence, long reconciledSequence, long lastSequence, boolean hasEdit) {}
+    Optional<Examination> examination =
+        database.callInSnapshot(
+            () -> {
+              Catalog catalog = catalogSupplier.get();
+              long sequence = getReconciledSequence();
+              return new Reconciler(database, catalog, sequence, null).isOutboxFinal()
+                  ? Optional.of(
+                      new Examination(
+                          readFirstSequence(), sequence, getLastSequence(), hasEdit(catalog)))
+                  : Optional.empty();
+            });
+    examination.ifPresent(
+        examined ->
+            database.runWithoutFsync(
+                () ->
+                    database.runInTransaction(
+                        () -> {
+                          // A seal, merge, migration or repair by another connection changes one of
+                          // the two.
+                          if (readFirstSequence() == examined.firstSequence
+                              && getReconciledSequence() == examined.reconciledSequence) {
+                            database.execute(
+                                "UPDATE _syncline_outbox_state SET reconciled_sequence = ?",
+                                examined.lastSequence);
+                            if (!examined.hasEdit && getLastSequence() == examined.lastSequence) {
+                              removeRecords(examined.lastSequence, 0);
+                            }
+                          }
+                        })));
+  }
+
+  private long readFirstSequence() {
+    return database.queryLong("SELECT " + OutboxSql.FIRST_SEQUENCE);
+  }
+
+  private long getReconciledSequence() {
+    return database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
   }
 
   /**
@@ -195,7 +252,7 @@ public final class Outbox {
    * that a remaining record dates, and marks nothing as reconciled.
    */
   public void reconcileRemainingWrites(Catalog catalog) {
-    long sequence = database.queryLong("SELECT reconciled_sequence FROM _syncline_outbox_state");
+    long sequence = getReconciledSequence();
     EditAppender appender = new EditAppender(database, getLastEditMillis());
     if (new Reconciler(database, catalog, sequence, appender).repairInexactStatements() > 0) {
       commitPoints.removeAfter(sequence);

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * its row is compared with what the outbox predicts, and the difference is appended as an edit.
  */
 final class Reconciler {
-  /** Bounds memory: more rows are repaired in several passes. */
+  /** Bounds memory: the writes of more rows are grouped in {@link SpilledWrites}. */
   private static final int MAX_CANDIDATE_ROW_COUNT = 50_000;
 
   private static final long MAX_CANDIDATE_KEY_BYTES = 16 << 20;
@@ -45,6 +46,8 @@ final class Reconciler {
   private final @Nullable EditAppender appender;
   private final Map<Integer, Optional<String>> selectSqlByTableId = new HashMap<>();
   private boolean hasChangedRecord;
+  private boolean hasReplaceDelete;
+  private int repairCount;
 
   /** If not null, only the statements with these wall times get a repair. */
   private @Nullable Set<Long> inexactStatementMillis;
@@ -69,20 +72,43 @@ final class Reconciler {
     if (areAllWritesExact()) {
       return 0;
     }
-    int appendedCount = 0;
-    for (long sequence = afterSequence; sequence != Long.MAX_VALUE; ) {
-      Map<RowId, ExpectedRow> candidateRows = new LinkedHashMap<>();
-      sequence = collectCandidateRows(sequence, candidateRows);
+    Map<RowId, ExpectedRow> candidateRows = new LinkedHashMap<>();
+    if (tryCollectCandidateRows(candidateRows)) {
       replayWrites(candidateRows);
-      for (Map.Entry<RowId, ExpectedRow> candidate : candidateRows.entrySet()) {
-        removeReplaceDeletes(candidate.getValue());
-        appendedCount += repairRow(candidate.getKey(), candidate.getValue()) ? 1 : 0;
-      }
+      candidateRows.forEach(this::repairCandidate);
+    } else {
+      candidateRows.clear();
+      repairSpilledRows();
     }
+
     if (hasChangedRecord) {
       new OutboxEditor(database, catalog).removeWrites(0, 0); // Invalidates every read position.
     }
-    return appendedCount;
+    return repairCount;
+  }
+
+  /** Returns whether {@link #repairRows} would leave the outbox as it is. It needs no appender. */
+  boolean isOutboxFinal() {
+    return repairRows() == 0 && !hasReplaceDelete;
+  }
+
+  private void repairSpilledRows() {
+    try (SpilledWrites writes = new SpilledWrites()) {
+      classifyWrites(
+          (write, isInexact) -> {
+            writes.addWrite(write, isInexact);
+            return true;
+          });
+      writes.forEachInexactRow(
+          catalog,
+          (write, expected) ->
+              repairCandidate(new RowId(write.table().getId(), write.key()), expected));
+    }
+  }
+
+  private void repairCandidate(RowId rowId, ExpectedRow expected) {
+    removeReplaceDeletes(expected);
+    repairCount += repairRow(rowId, expected) ? 1 : 0;
   }
 
   /** Checks that starts and ends alternate, reading one digit per record and no values. */
@@ -116,32 +142,41 @@ final class Reconciler {
         .orElseThrow();
   }
 
-  /** Returns the sequence to continue after, or {@code Long.MAX_VALUE} at the end. */
-  private long collectCandidateRows(long sequence, Map<RowId, ExpectedRow> candidateRows) {
-    try (WriteReader reader = new WriteReader(database, catalog, sequence)) {
-      long keyByteCount = 0;
+  /** Returns false if the rows with an inexact write exceed the limits of the heap. */
+  private boolean tryCollectCandidateRows(Map<RowId, ExpectedRow> candidateRows) {
+    long[] keyByteCount = {0};
+    return classifyWrites(
+        (write, isInexact) -> {
+          if (isInexact
+              && candidateRows.putIfAbsent(
+                      new RowId(write.table().getId(), write.key()), new ExpectedRow())
+                  == null) {
+            keyByteCount[0] += write.key().getBytes().length;
+          }
+          return candidateRows.size() < MAX_CANDIDATE_ROW_COUNT
+              && keyByteCount[0] < MAX_CANDIDATE_KEY_BYTES;
+        });
+  }
+
+  /** Passes each write and whether it is inexact. Returns false as soon as {@code visitor} does. */
+  private boolean classifyWrites(BiPredicate<CapturedWrite, Boolean> visitor) {
+    try (WriteReader reader = new WriteReader(database, catalog, afterSequence)) {
       CapturedWrite previous = null;
       CapturedWrite write = reader.readWrite();
       while (write != null) {
         CapturedWrite next = reader.readWrite();
-        if (write.kind().isStart() ? !isExactStart(write, next) : !isPair(previous, write)) {
-          if (inexactStatementMillis != null) {
-            inexactStatementMillis.add(write.wallMillis());
-          }
-          RowId id = new RowId(write.table().getId(), write.key());
-          if (candidateRows.putIfAbsent(id, new ExpectedRow()) == null) {
-            keyByteCount += id.key().getBytes().length;
-          }
-          if ((candidateRows.size() >= MAX_CANDIDATE_ROW_COUNT
-                  || keyByteCount >= MAX_CANDIDATE_KEY_BYTES)
-              && (next == null || next.sequence() > write.sequence())) {
-            return write.sequence();
-          }
+        boolean isInexact =
+            write.kind().isStart() ? !isExactStart(write, next) : !isPair(previous, write);
+        if (isInexact && inexactStatementMillis != null) {
+          inexactStatementMillis.add(write.wallMillis());
+        }
+        if (!visitor.test(write, isInexact)) {
+          return false;
         }
         previous = write;
         write = next;
       }
-      return Long.MAX_VALUE;
+      return true;
     }
   }
 
@@ -177,6 +212,7 @@ final class Reconciler {
    * the columns that a later schema version has, which the INSERT alone leaves unchanged.
    */
   private void removeReplaceDeletes(ExpectedRow row) {
+    hasReplaceDelete |= !row.getReplaceDeleteSequences().isEmpty();
     if (appender != null) {
       for (long sequence : row.getReplaceDeleteSequences()) {
         new OutboxEditor(database, catalog).removeRecord(sequence);

@@ -1,5 +1,6 @@
 package io.syncline.storage.report;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
@@ -15,16 +16,21 @@ import io.syncline.storage.batch.Acknowledgements.ViolationId;
 import io.syncline.storage.capture.ConstraintIds;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.Violation;
+import io.syncline.storage.migration.MigrationStore;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +43,15 @@ public final class ViolationReview {
   private static final String COUNT_PREFIX = "own_violation_count:";
 
   /**
+   * The clocks that one snapshot of a background check reads, in about 10 ms. SQLite can neither
+   * checkpoint nor restart the WAL beyond an open snapshot.
+   */
+  private static final int MAX_SNAPSHOT_CLOCK_COUNT = 50_000;
+
+  /** Checking a row takes about as long as reading this many clocks. */
+  private static final int CLOCKS_PER_CHECKED_ROW = 100;
+
+  /**
    * {@code time} is the row's last write of a column of the constraint; null if the row has no such
    * clock.
    */
@@ -46,10 +61,13 @@ public final class ViolationReview {
       return id.withConstraint(violation.constraint());
     }
 
-    private boolean isAcknowledged(Set<ViolationId> acknowledgedIds) {
-      return acknowledgedIds.contains(id) || acknowledgedIds.contains(getPreviousId());
+    private boolean isAcknowledged(Predicate<ViolationId> isAcknowledgedId) {
+      return isAcknowledgedId.test(id) || isAcknowledgedId.test(getPreviousId());
     }
   }
+
+  /** The first {@code entries} of {@code totalCount}. */
+  public record Page(long totalCount, List<Entry> entries) {}
 
   private final Database database;
   private final Catalog catalog;
@@ -75,28 +93,68 @@ public final class ViolationReview {
   }
 
   /**
-   * Counts the open violations of this site's rows. It does not wait for the write lock, and writes
-   * only a changed count.
+   * Counts the open violations of this site's rows, in short snapshots. It does not wait for the
+   * write lock, and writes only a changed count. It has no result if a migration commits meanwhile.
    */
   public void updateWarning() {
     removeResolvedAcknowledgements();
-    long violationCount = listOpenEntries(/* includesAllSites= */ false).size();
+    PageBuilder page = new PageBuilder(0);
+    EntryReader reader = new EntryReader(selectOpenEntries(page::addEntry));
+    reader.readOwnRows();
     Metadata metadata = new Metadata(database);
-    if (violationCount != metadata.getLong(COUNT_PREFIX + siteId)) {
+    if (!reader.isOutdated && page.totalCount != metadata.getLong(COUNT_PREFIX + siteId)) {
       database.runOptionalTransaction(
-          () -> metadata.setValue(COUNT_PREFIX + siteId, violationCount));
+          () -> metadata.setValue(COUNT_PREFIX + siteId, page.totalCount));
     }
   }
 
   /**
-   * Returns the unacknowledged violations of all rows, which takes a scan, or of those whose clocks
-   * have a write of this site.
+   * Counts the unacknowledged violations of all rows, which takes a scan, or of those whose clocks
+   * have a write of this site. It lists {@code maxCount} by kind, or fewer if their values are very
+   * large.
    */
-  public List<Entry> listOpenEntries(boolean includesAllSites) {
-    Set<ViolationId> acknowledgedIds = Set.copyOf(acknowledgements.listViolations());
-    return listEntries(includesAllSites).stream()
-        .filter(entry -> !entry.isAcknowledged(acknowledgedIds))
-        .toList();
+  public Page readOpenEntries(boolean includesAllSites, int maxCount) {
+    PageBuilder page = new PageBuilder(maxCount);
+    forEachEntry(includesAllSites, selectOpenEntries(page::addEntry));
+    return page.buildPage();
+  }
+
+  private Consumer<Entry> selectOpenEntries(Consumer<Entry> consumer) {
+    return !acknowledgements.hasViolations()
+        ? consumer
+        : entry -> {
+          if (!entry.isAcknowledged(acknowledgements::isAcknowledged)) {
+            consumer.accept(entry);
+          }
+        };
+  }
+
+  private static final class PageBuilder {
+    private final int maxCount;
+    private final Map<Violation.Kind, List<Entry>> entriesByKind =
+        new EnumMap<>(Violation.Kind.class);
+    private long totalCount;
+    private long byteCount;
+
+    PageBuilder(int maxCount) {
+      this.maxCount = maxCount;
+    }
+
+    void addEntry(Entry entry) {
+      totalCount++;
+      List<Entry> entries =
+          entriesByKind.computeIfAbsent(entry.violation.kind(), kind -> new ArrayList<>());
+      if (entries.size() < maxCount && byteCount < Violations.MAX_LISTED_BYTES) {
+        entries.add(entry);
+        byteCount += Violations.countBytes(entry.violation);
+      }
+    }
+
+    Page buildPage() {
+      return new Page(
+          totalCount,
+          entriesByKind.values().stream().flatMap(List::stream).limit(maxCount).toList());
+    }
   }
 
   /**
@@ -104,27 +162,43 @@ public final class ViolationReview {
    * those of release 0.4.0. It reads only acknowledged rows, and does not wait for the write lock.
    */
   public void removeResolvedAcknowledgements() {
-    List<ViolationId> storedIds = acknowledgements.listViolations();
-    if (storedIds.isEmpty()) {
-      return;
+    ViolationId previousId = ViolationId.MINIMUM;
+    for (List<ViolationId> page = acknowledgements.listViolations(previousId);
+        !page.isEmpty();
+        page = acknowledgements.listViolations(previousId)) {
+      removeResolvedAcknowledgements(previousId, page);
+      previousId = page.get(page.size() - 1);
     }
-    Set<ViolationId> acknowledgedIds = Set.copyOf(storedIds);
-    List<ViolationId> keptIds =
-        listEntries(
-                (table, check) ->
-                    storedIds.stream()
-                        .filter(id -> id.tableId() == table.getId())
-                        .map(ViolationId::key)
-                        .distinct()
-                        .forEach(key -> check.accept(KeyVersions.toStoredValues(table, key))))
-            .stream()
-            .filter(entry -> entry.isAcknowledged(acknowledgedIds))
-            .map(Entry::id)
-            .toList();
-    if (!acknowledgedIds.equals(Set.copyOf(keptIds))) {
+  }
+
+  private void removeResolvedAcknowledgements(ViolationId previousId, List<ViolationId> storedIds) {
+    Set<ViolationId> acknowledgedIds = new HashSet<>(storedIds);
+    List<ViolationId> keptIds = new ArrayList<>();
+    EntryReader reader =
+        new EntryReader(
+            entry -> {
+              if (entry.isAcknowledged(acknowledgedIds::contains)) {
+                keptIds.add(entry.id());
+              }
+            });
+    database.callInSnapshot(
+        () -> {
+          new Violations(database, catalog)
+              .checkRows(
+                  (table, check) ->
+                      storedIds.stream()
+                          .filter(id -> id.tableId() == table.getId())
+                          .map(ViolationId::key)
+                          .distinct()
+                          .forEach(key -> check.accept(KeyVersions.toStoredValues(table, key))),
+                  reader::addViolation);
+          return true;
+        });
+
+    if (!acknowledgedIds.equals(new HashSet<>(keptIds))) {
       database.runOptionalTransaction(
           () -> {
-            if (storedIds.equals(acknowledgements.listViolations())) {
+            if (storedIds.equals(acknowledgements.listViolations(previousId))) {
               acknowledgements.markViolations(storedIds, /* isAcknowledged= */ false);
               acknowledgements.markViolations(keptIds, /* isAcknowledged= */ true);
             }
@@ -137,65 +211,101 @@ public final class ViolationReview {
       boolean includesAllSites, Acknowledgements.Filter filter, boolean isAcknowledged) {
     removeResolvedAcknowledgements();
     return acknowledgements.markViolations(
-        listEntries(includesAllSites).stream()
-            .filter(
-                entry ->
-                    filter.admitsWrite(
-                        entry.id().tableId(),
-                        Objects.requireNonNullElse(entry.time(), Timestamp.ZERO)))
-            .map(Entry::id)
-            .toList(),
+        consumer ->
+            forEachEntry(
+                includesAllSites,
+                entry -> {
+                  if (filter.admitsWrite(
+                      entry.id().tableId(),
+                      Objects.requireNonNullElse(entry.time(), Timestamp.ZERO))) {
+                    consumer.accept(entry.id());
+                  }
+                }),
         isAcknowledged);
   }
 
-  private List<Entry> listEntries(boolean includesAllSites) {
-    if (includesAllSites) {
-      return database.callInSnapshot(
-          () -> createEntries(new Violations(database, catalog).listViolations(Integer.MAX_VALUE)));
-    }
-    return listEntries(
-        (table, check) ->
-            new RowClocks(database)
-                .forEachClockOfAuthor(
-                    table,
-                    siteId,
-                    clock -> check.accept(KeyVersions.toStoredValues(table, clock.key()))));
-  }
-
-  /** Takes the {@code keySource} of {@link Violations#checkRows}. */
-  private List<Entry> listEntries(BiConsumer<Table, Consumer<List<Value>>> keySource) {
-    return database.callInSnapshot(
+  /** Reads one snapshot. */
+  private void forEachEntry(boolean includesAllSites, Consumer<Entry> consumer) {
+    EntryReader reader = new EntryReader(consumer);
+    database.callInSnapshot(
         () -> {
-          List<Violation> found = new ArrayList<>();
-          new Violations(database, catalog).checkRows(keySource, found::add);
-          return createEntries(found);
+          if (includesAllSites) {
+            new Violations(database, catalog).checkAllRows(reader::addViolation);
+          } else {
+            reader.readOwnRows();
+          }
+          return true;
         });
+    if (reader.isOutdated) {
+      throw new SynclineException("a migration has just changed the schema; repeat the command");
+    }
   }
 
-  private List<Entry> createEntries(List<Violation> violations) {
-    RowClocks clocks = new RowClocks(database);
-    ConstraintIds constraintIds = new ConstraintIds(database, catalog);
-    return violations.stream()
-        .sorted(Comparator.comparing(Violation::kind))
-        .flatMap(
-            violation ->
-                catalog
-                    .findLiveTable(violation.tableName())
-                    .map(
-                        table ->
-                            createEntry(
-                                table,
-                                violation,
-                                constraintIds.getConstraintId(table, violation),
-                                clocks))
-                    .stream())
-        .toList();
+  /** Passes the entry of each violation to {@code consumer}, and retains none. */
+  private final class EntryReader {
+    private final Consumer<Entry> consumer;
+    private final ConstraintIds constraintIds = new ConstraintIds(database, catalog);
+
+    /** Valid within one snapshot. */
+    private final Map<Integer, RowClocks.Cursor> cursorsByTableId = new HashMap<>();
+
+    private int remainingClockCount;
+    private boolean isOutdated;
+
+    EntryReader(Consumer<Entry> consumer) {
+      this.consumer = consumer;
+    }
+
+    void addViolation(Violation violation) {
+      Table table = catalog.findLiveTable(violation.tableName()).orElseThrow();
+      consumer.accept(
+          createEntry(
+              table,
+              violation,
+              constraintIds.getConstraintId(table, violation),
+              cursorsByTableId.computeIfAbsent(
+                  table.getId(), id -> new RowClocks(database).openCursor(table))));
+    }
+
+    /** Outside a snapshot, it opens one for each range of keys. */
+    void readOwnRows() {
+      new Violations(database, catalog)
+          .checkRows(
+              (table, check) -> {
+                for (Optional<RowKey> key = Optional.of(RowKey.MINIMUM); key.isPresent(); ) {
+                  RowKey afterKey = key.get();
+                  key = database.callInSnapshot(() -> readKeyRange(table, afterKey, check));
+                }
+              },
+              this::addViolation);
+    }
+
+    /** Returns the last key of the range, or empty if no further range follows. */
+    private Optional<RowKey> readKeyRange(
+        Table table, RowKey afterKey, Consumer<List<Value>> check) {
+      isOutdated |= new MigrationStore(database).getAppliedVersion() != catalog.getVersion();
+      cursorsByTableId.clear();
+      remainingClockCount = MAX_SNAPSHOT_CLOCK_COUNT;
+      return isOutdated
+          ? Optional.empty()
+          : Optional.ofNullable(
+              new RowClocks(database)
+                  .forEachClockOfAuthor(
+                      table,
+                      siteId,
+                      afterKey,
+                      () -> --remainingClockCount <= 0,
+                      clock -> {
+                        remainingClockCount -= CLOCKS_PER_CHECKED_ROW;
+                        check.accept(KeyVersions.toStoredValues(table, clock.key()));
+                      }));
+    }
   }
 
   private static Entry createEntry(
-      Table table, Violation violation, String constraintId, RowClocks clocks) {
+      Table table, Violation violation, String constraintId, RowClocks.Cursor clocks) {
     RowKey key = RowKey.of(table, violation.key());
-    RowState clock = clocks.findClock(table, key);
+    RowState clock = clocks.findClock(key);
 
     Timestamp time =
         clock == null

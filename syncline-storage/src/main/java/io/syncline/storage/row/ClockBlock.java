@@ -180,6 +180,11 @@ final class ClockBlock {
     private final ByteWriter entries = new ByteWriter();
     private byte[] lastKey = new byte[32];
     private int lastKeyLength;
+    private int entryCount;
+
+    int getEntryCount() {
+      return entryCount;
+    }
 
     int getByteCount() {
       return entries.getSize();
@@ -206,6 +211,7 @@ final class ClockBlock {
       lastKey = keyLength > lastKey.length ? new byte[keyLength] : lastKey;
       System.arraycopy(key, 0, lastKey, 0, keyLength);
       lastKeyLength = keyLength;
+      entryCount++;
     }
 
     byte[] finishBlock() {
@@ -215,6 +221,7 @@ final class ClockBlock {
       ByteBuffer.wrap(block).putInt(length, computeChecksum(block, length));
       entries.clear();
       lastKeyLength = 0;
+      entryCount = 0;
       return block;
     }
   }

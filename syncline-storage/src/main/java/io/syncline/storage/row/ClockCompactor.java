@@ -114,8 +114,12 @@ final class ClockCompactor {
     ClockRunWriter writer = new ClockRunWriter(table::addBlock);
     if (newestRun.isUnfinished()) {
       writer.continueRun(
-          newestRun, ClockBlock.openReader(blockLoader.apply(newestRun.rootBlockId())));
-      table.deleteBlock(newestRun.rootBlockId());
+          newestRun,
+          blockId -> {
+            StoredBlock block = blockLoader.apply(blockId);
+            table.deleteBlock(blockId);
+            return block;
+          });
     }
     return writer;
   }

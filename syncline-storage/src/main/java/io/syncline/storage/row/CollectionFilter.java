@@ -10,8 +10,6 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -33,8 +31,7 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
   private final boolean shortensRecords;
   private final BitSet droppedInputIds;
 
-  /** The rows that are shadowed, have a listed conflict, or await a revoked depot's INSERT. */
-  private final Set<RowKey> protectedKeys;
+  private final ProtectedKeys protectedKeys;
 
   /** The sources and targets of the transforms that a batch inside the horizon can precede. */
   private final BitSet transformedIds = new BitSet();
@@ -53,13 +50,8 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
     droppedInputIds = DroppedInputs.findColumnIds(table);
     siteId = (int) new Metadata(database).getLong("site_id");
     this.shortensRecords = shortensRecords;
-    protectedKeys =
-        new HashSet<>(
-            database.queryList(
-                "SELECT row_key FROM main._syncline_shadowed WHERE table_id = ?1 UNION SELECT row_key FROM main._syncline_conflict WHERE table_id = ?1 AND kind != 'tracked'"
-                    + " UNION SELECT row_key FROM main._syncline_pending_update WHERE table_id = ?1 AND insert_hash IN (SELECT hash FROM main._syncline_unverified)",
-                row -> RowKey.fromBytes(row.getBytes(0)),
-                table.getId()));
+    protectedKeys = new ProtectedKeys(database, table.getId());
+
     for (Column target : table.getColumns()) {
       if (target.derivation() != null && target.addedVersion() > horizon.schemaVersion()) {
         transformedIds.set(target.id());
@@ -76,7 +68,7 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
     boolean isCollected = isCollected(clock);
     boolean losesOldWrites = !isCollected && hasCollectableInput(clock);
     if (!(isCollected || losesOldWrites || isShortened(entry, clock))
-        || (!protectedKeys.isEmpty() && protectedKeys.contains(entry.copyKey()))) {
+        || protectedKeys.containsKey(entry.copyKey())) {
       entry.copyEntry(writer);
     } else if (losesOldWrites) {
       writer.appendEntry(

@@ -299,7 +299,7 @@ public final class RowClockStore {
     ClockRun run = runs.getRuns().remove(0);
     ClockBlock.Reader root = ClockBlock.openReader(runs.readBlockOrEmpty(run.rootBlockId()));
     int subtreeCount = 0;
-    while (run.height() == ClockRunWriter.MAX_HEIGHT && root.advanceEntry()) {
+    while (run.height() >= ClockRunWriter.LARGE_BLOCK_LEVEL && root.advanceEntry()) {
       RowKey lastKey = root.copyKey();
       if (lastKey.compareTo(run.afterKey()) > 0 && ++subtreeCount == DELETED_SUBTREES_PER_STEP) {
         runs.deleteBlocks(run, lastKey);

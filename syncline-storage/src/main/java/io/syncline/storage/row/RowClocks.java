@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -72,42 +73,55 @@ public final class RowClocks {
    * cursor of the table may be finished meanwhile.
    */
   public void forEachClock(Table table, RowKey afterKey, Predicate<RowState> visitor) {
-    scanClocks(table, afterKey, entry -> true, visitor);
+    scanClocks(table, afterKey, entry -> visitor.test(entry.readClock(table, entry.copyKey())));
   }
 
   /**
    * Passes the clocks that have a write of {@code siteId}, in key order, and decodes few others.
    */
   public void forEachClockOfAuthor(Table table, int siteId, Consumer<RowState> consumer) {
+    forEachClockOfAuthor(table, siteId, RowKey.MINIMUM, () -> false, consumer);
+  }
+
+  /**
+   * Like {@link #forEachClockOfAuthor(Table, int, Consumer)}, from {@code afterKey} until {@code
+   * isLimitReached}, which it calls after each clock of any author.
+   *
+   * @return the next {@code afterKey}, or null at the end of the table
+   */
+  public @Nullable RowKey forEachClockOfAuthor(
+      Table table,
+      int siteId,
+      RowKey afterKey,
+      BooleanSupplier isLimitReached,
+      Consumer<RowState> consumer) {
     ByteWriter varint = new ByteWriter();
     varint.writeVarint(siteId);
     byte[] siteIdBytes = varint.toByteArray();
-    scanClocks(
+    return scanClocks(
         table,
-        RowKey.MINIMUM,
-        entry -> RowClockCodec.mayHaveAuthor(entry, siteIdBytes),
-        clock -> {
-          if (clock.hasAuthor(siteId)) {
-            consumer.accept(clock);
+        afterKey,
+        entry -> {
+          if (RowClockCodec.mayHaveAuthor(entry, siteIdBytes)) {
+            RowState clock = entry.readClock(table, entry.copyKey());
+            if (clock.hasAuthor(siteId)) {
+              consumer.accept(clock);
+            }
           }
-          return true;
+          return !isLimitReached.getAsBoolean();
         });
   }
 
-  private void scanClocks(
-      Table table,
-      RowKey afterKey,
-      Predicate<ClockBlock.Reader> filter,
-      Predicate<RowState> visitor) {
+  /** Returns the key for which {@code visitor} has returned false, or null. */
+  private @Nullable RowKey scanClocks(
+      Table table, RowKey afterKey, Predicate<ClockBlock.Reader> visitor) {
     TableRuns runs = getRuns(table.getId(), database);
     ClockScanner scanner = new ClockScanner(runs.getRuns(), afterKey, runs::readBlock);
     ClockBlock.Reader entry = scanner.readEntry();
-    while (entry != null
-        && (entry.isRecordEmpty()
-            || !filter.test(entry)
-            || visitor.test(entry.readClock(table, entry.copyKey())))) {
+    while (entry != null && (entry.isRecordEmpty() || visitor.test(entry))) {
       entry = scanner.readEntry();
     }
+    return entry == null ? null : entry.copyKey();
   }
 
   /** Returns the clock of one row, or null if the row was never edited. */

@@ -66,6 +66,7 @@ public final class SealPreparer implements AutoCloseable {
     startReader(sealedPosition);
     long encodedSequence = maxSequence;
     try {
+      outbox.prepareReconciliation(schema::getCatalog);
       database.runWithoutFsync(() -> database.runInTransaction(this::reconcileOutbox));
     } catch (RuntimeException | Error e) {
       close();
