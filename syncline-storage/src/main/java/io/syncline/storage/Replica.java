@@ -1,5 +1,6 @@
 package io.syncline.storage;
 
+import io.syncline.storage.migration.WritePauseController;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
@@ -98,6 +99,7 @@ public final class Replica implements AutoCloseable {
   private final QuarantinedBatchStore heldBatches;
   private final WalManager walManager;
   private final WriteScheduler scheduler;
+  private final WritePauseController writePauseController;
   private final SealPreparer sealPreparer;
   private final IndexValueMonitor indexMonitor;
   private final ChangeReporter changeReporter;
@@ -124,6 +126,7 @@ public final class Replica implements AutoCloseable {
     walManager = new WalManager(database.getFile(), task -> executors.checkpoint().execute(task));
     scheduler = new WriteScheduler(walManager, clock, LockSupport::parkNanos);
     scheduler.registerConnection(database);
+    writePauseController = new WritePauseController(schema, walManager.getWritePause());
     schema
         .getPendingMigrations()
         .setResidualMerger(batches -> unreportedResult.addResult(mergeResidualBatches(batches)));
@@ -273,6 +276,10 @@ public final class Replica implements AutoCloseable {
   /** Returns the partitions that the tables hold. */
   public Subscription getSubscription() {
     return new PartitionStore(database).getSubscription();
+  }
+
+  public WritePauseController getWritePauseController() {
+    return writePauseController;
   }
 
   public ChangeReporter getChangeReporter() {

@@ -72,6 +72,7 @@ public final class WalManager implements AutoCloseable {
   private final WalGuard guard;
   private final WalInspector inspector;
   private final CheckpointBarrier barrier;
+  private final WritePause writePause;
   private final Executor executor;
   private @Nullable FutureTask<Boolean> checkpoint;
   private volatile boolean isCopying;
@@ -100,6 +101,7 @@ public final class WalManager implements AutoCloseable {
     guard = new WalGuard(file);
     inspector = guard.getInspector();
     barrier = new CheckpointBarrier(file);
+    writePause = new WritePause(file);
   }
 
   /**
@@ -120,6 +122,10 @@ public final class WalManager implements AutoCloseable {
 
   public WalInspector getInspector() {
     return inspector;
+  }
+
+  public WritePause getWritePause() {
+    return writePause;
   }
 
   void beginTransaction(Database database) {
@@ -163,6 +169,7 @@ public final class WalManager implements AutoCloseable {
 
   private void acquireWriteLock(Database database) {
     long timeoutMillis = WriteLockPoller.readBusyTimeoutMillis(database);
+    writePause.releaseLock();
     long waitedMillis = tryBeginBehindBarrier(database, timeoutMillis);
     if (waitedMillis >= 0) {
       if (!isCopying && waitedMillis < timeoutMillis) {
@@ -209,6 +216,7 @@ public final class WalManager implements AutoCloseable {
   }
 
   void endTransaction(Database database) {
+    writePause.acquireLock();
     try {
       int frameCount = inspector.readPosition().frameCount();
       if (database.queryLong("PRAGMA data_version") == dataVersion) {
@@ -475,6 +483,7 @@ public final class WalManager implements AutoCloseable {
   public void close() {
     try (guard;
         barrier) {
+      writePause.stopPause();
       awaitCheckpoint();
     }
   }

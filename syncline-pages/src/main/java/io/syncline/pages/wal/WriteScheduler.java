@@ -130,7 +130,7 @@ public final class WriteScheduler implements TransactionScheduler {
   /** Returns when each client that earlier transactions have blocked for long has retried. */
   public void awaitWaitingWriters() {
     long pauseMillis = getRemainingPauseMillis();
-    if (releaseMillis - waitStartMillis >= MAX_UNPAUSED_MILLIS && pauseMillis > 0) {
+    if (releaseMillis - waitStartMillis >= MAX_UNPAUSED_MILLIS && pauseMillis > 0 && !walManager.getWritePause().isActive()) {
       sleeper.accept(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
     }
   }

@@ -15,14 +15,11 @@ public final class CorrectionWaitStore {
   public record Wait(int version, boolean awaitsOwnEdits) {
     public String describeWait() {
       return Text.format(
-          "the migration to schema version %d waits until headquarters has corrected %s; %s",
+          "the migration to schema version %d waits until headquarters has corrected %s; sync while headquarters is reachable",
           version,
           awaitsOwnEdits
               ? "this site's late edits, which it would hide"
-              : "late edits of other sites that this site shows",
-          awaitsOwnEdits
-              ? "sync while headquarters is reachable, and make no edit until the site has migrated"
-              : "sync while headquarters is reachable");
+              : "late edits of other sites that this site shows");
     }
   }
 

@@ -39,6 +39,8 @@ final class WriterSelector {
       return Optional.of(WriterMode.PROPERTY + "=sql");
     } else if (Batch.countEdits(batches) < (mode == WriterMode.PAGE ? 1 : MIN_PAGE_EDIT_COUNT)) {
       return Optional.of("the merge has fewer than " + MIN_PAGE_EDIT_COUNT + " edits");
+    } else if (stores.scheduler.getWalManager().getWritePause().isActive()) {
+      return Optional.of("writes are paused for a migration");
     } else if (!PlanMemory.canPlan(batches.get(0))) {
       return Optional.of("one transaction is too large to plan in memory");
     }

@@ -77,9 +77,13 @@ public final class OnlineMigrator {
   private Map<Integer, Long> estimateScans(Catalog catalog, List<Migration> group) {
     // Another process can have applied the group since it was chosen.
     boolean isNext = !group.isEmpty() && group.get(0).getVersion() == catalog.getVersion() + 1;
-    return environment == null || database.isInTransaction() || !isNext
+    return !canUsePageWriter() || !isNext
         ? Map.of()
         : estimator.estimateMigrations(catalog, group);
+  }
+
+  private boolean canUsePageWriter() {
+    return environment != null && !database.isInTransaction() && !environment.walManager().getWritePause().isActive();
   }
 
   boolean exceedsLockLimit(Catalog catalog, List<Migration> group) {
@@ -128,7 +132,7 @@ public final class OnlineMigrator {
   /** Drops the copies that an earlier process or failure has left. */
   void dropAbandonedCopies() {
     Environment settings = environment;
-    if (mayHaveCopies && settings != null && !database.isInTransaction()) {
+    if (mayHaveCopies && settings != null && canUsePageWriter()) {
       try (PageWriter writer = settings.writerFactory().get()) {
         dropCopies(writer);
       }

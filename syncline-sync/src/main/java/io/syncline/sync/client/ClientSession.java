@@ -145,6 +145,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   CompletableFuture<Status> start() {
     link.setListener(this);
     startPush();
+    updateWritePause();
     List<Interval> relayedIntervals = listRelayedIntervals();
     defersRemoval =
         !relayedIntervals.isEmpty() && round.hasRemovedPartition() && !hasRelayedBeforeRemoval;
@@ -232,7 +233,10 @@ final class ClientSession implements Link.Listener, PushSender.Target {
       case RANGE -> rangeReceiver.receiveRange(message);
       case RECEIPT -> pushSender.receiveReceipt(message.getReceipt());
       case REJECTION -> stopPush(describeRejection(message.getRejection()));
-      case IS_ISOLATED -> isDepotIsolated = message.getIsIsolated();
+      case IS_ISOLATED -> {
+ isDepotIsolated = message.getIsIsolated();
+ updateWritePause();
+}
       case REPORT_REPLY -> reporter.receiveReply(message.getReportReply());
       case UNAVAILABLE ->
           throw Link.createUnreachableError("it truncated its log during the round");
@@ -348,12 +352,17 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   /** The pull still completes: a site that cannot push is no reason to leave it stale. */
   private void stopPush(RuntimeException failure) {
     pushFailure = failure;
+    updateWritePause();
     pushSender.stop();
     unsentPushes.clear();
     if (isReporting) {
       throw failure;
     }
     finishRoundIfDone();
+  }
+
+  private void updateWritePause() {
+    services.getApplier().setWritePauseAllowed(pushFailure == null && !isDepotIsolated);
   }
 
   private RuntimeException describeRejection(Rejection rejection) {

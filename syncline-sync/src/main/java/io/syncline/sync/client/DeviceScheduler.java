@@ -294,6 +294,9 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
     lostAddress = isLive && failure != null ? failover.getLastAddress() : null;
     round = null;
     isLive = false;
+    if (failure != null || watchedDepots == null) {
+      services.getApplier().setWritePauseAllowed(false);
+    }
     removeFailover(failover);
     if (failure != null && watchedDepots != null && requests.isEmpty()) {
       long heartbeatMillis = services.getSettings().heartbeatMillis();

@@ -1,5 +1,6 @@
 package io.syncline.sync.client;
 
+import io.syncline.storage.migration.WritePauseController;
 import io.syncline.core.SynclineException;
 import io.syncline.core.partition.Subscription;
 import io.syncline.storage.Replica;
@@ -37,6 +38,9 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private static final int MAX_EXTRA_PULL_COUNT = 3;
   private static final List<Integer> CORRECTION_DELAY_HEARTBEAT_COUNTS = List.of(1, 1, 2, 4, 4, 8);
 
+  /** Further pulls of a site that has edited since its last confirmation, as it would after this round. */
+  private static final int MAX_RESTARTED_PULL_COUNT = 100;
+
   private final NodeServices services;
   private final SyncListener listener;
   private final OwnEntryResolver ownEntries;
@@ -63,6 +67,7 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private boolean needsLongerLog;
   private int extraPullCount;
   private int correctionPullCount;
+  private int restartedPullCount;
   private boolean isSnapshotLoaded;
   private boolean acceptsOwnEntries;
   private boolean isSnapshotRequested;
@@ -234,10 +239,15 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
    * is left.
    */
   OptionalLong takeCorrectionDelayMillis() {
+    long heartbeatMillis = services.getSettings().heartbeatMillis();
+    WritePauseController.State state = services.getApplier().getWaitState();
+    if (state == WritePauseController.State.PAUSED
+        || (state == WritePauseController.State.RESTARTED && restartedPullCount++ < MAX_RESTARTED_PULL_COUNT)) {
+      return OptionalLong.of(heartbeatMillis);
+    }
     return hasPushedEdits() && correctionPullCount < CORRECTION_DELAY_HEARTBEAT_COUNTS.size()
         ? OptionalLong.of(
-            CORRECTION_DELAY_HEARTBEAT_COUNTS.get(correctionPullCount++)
-                * services.getSettings().heartbeatMillis())
+            CORRECTION_DELAY_HEARTBEAT_COUNTS.get(correctionPullCount++) * heartbeatMillis)
         : OptionalLong.empty();
   }
 

@@ -51,6 +51,7 @@ final class LocalWriter {
           recordClockCheck(clockMonitor),
           unused -> {
             started.isClockCheckStored = true;
+            services.getApplier().setWritePauseAllowed(isRunning());
             pushAllBatches();
           },
           started::onPushFailure);
@@ -80,6 +81,7 @@ final class LocalWriter {
     if (session != null) {
       session.sender.stop();
       session = null;
+      services.getApplier().setWritePauseAllowed(false);
     }
     releaseWaiters();
   }

@@ -1,5 +1,7 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.sync.runtime.Environment;
+import io.syncline.storage.migration.WritePauseController;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
@@ -29,6 +31,7 @@ public final class Applier {
   private static final long COMPACTION_DELAY_MILLIS = 200;
 
   private final Clock clock;
+  private final boolean isWritePauseSupported;
   private final LogService log;
   private final StorageWorker<Replica> replica;
   private final MergeLoop mergeLoop;
@@ -38,7 +41,8 @@ public final class Applier {
   private BooleanSupplier mergeGate = () -> true;
   private @Nullable String problem;
   private int schemaVersion;
-  private boolean awaitsCorrections;
+  private WritePauseController.State waitState = WritePauseController.State.NOT_WAITING;
+  private boolean isWritePauseAllowed;
   private long mergedEditCount;
   private boolean isRequested;
   private boolean isRunning;
@@ -52,8 +56,9 @@ public final class Applier {
     void onStep(MergeResult result, long byteCount, long heldEditCount);
   }
 
-  Applier(Clock clock, LogService log, StorageWorker<Replica> replica, MergeLoop mergeLoop) {
-    this.clock = clock;
+  Applier(Environment environment, LogService log, StorageWorker<Replica> replica, MergeLoop mergeLoop) {
+    clock = environment.getClock();
+    isWritePauseSupported = environment.supportsWritePause();
     this.log = log;
     this.replica = replica;
     this.mergeLoop = mergeLoop;
@@ -75,7 +80,20 @@ public final class Applier {
 
   /** Returns whether, after the last step, the next migration waits for corrections. */
   public boolean awaitsCorrections() {
-    return awaitsCorrections;
+    return waitState != WritePauseController.State.NOT_WAITING;
+  }
+
+  /** Returns the state of that wait after the last step. */
+  public WritePauseController.State getWaitState() {
+    return waitState;
+  }
+
+  /** Pass true while the site's edits can reach headquarters. False also stops an active pause. */
+  public void setWritePauseAllowed(boolean isAllowed) {
+    if (isWritePauseAllowed && !isAllowed && awaitsCorrections()) {
+      replica.executeAhead(opened -> opened.getWritePauseController().stopPause());
+    }
+    isWritePauseAllowed = isAllowed;
   }
 
   /** Returns the number of edits that merges have applied or held. */
@@ -140,9 +158,10 @@ public final class Applier {
     isRunning = true;
     stepStartUptimeMillis = clock.getUptime().millis();
     boolean canMerge = !waiters.isEmpty() || mergeGate.getAsBoolean();
+    boolean canPauseWrites = isWritePauseAllowed && isWritePauseSupported && awaitsCorrections();
     List<Waiter> earlierWaiters = List.copyOf(waiters);
     Futures.handleOutcome(
-        replica.submit(opened -> mergeLoop.runStep(opened, canMerge)),
+        replica.submit(opened -> mergeLoop.runStep(opened, canMerge, canPauseWrites)),
         step -> finishStep(step, earlierWaiters),
         this::failStep);
   }
@@ -172,7 +191,7 @@ public final class Applier {
 
     applied = step.applied();
     schemaVersion = step.schemaVersion();
-    awaitsCorrections = step.awaitsCorrections();
+    waitState = step.waitState();
     problem = step.problem();
     if (step.byteCount() > 0) {
       mergedEditCount += step.result().getAppliedEditCount() + step.result().getHeldEditCount();

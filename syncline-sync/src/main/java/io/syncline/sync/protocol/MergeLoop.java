@@ -1,5 +1,6 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.storage.migration.WritePauseController;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
@@ -42,6 +43,7 @@ final class MergeLoop implements AutoCloseable {
   private final MigrationDelay migrationDelay;
   private @Nullable StreamLog log;
   private @Nullable FleetView installedView;
+  private WritePauseController.State waitState = WritePauseController.State.NOT_WAITING;
   private boolean isReplayTurn;
 
   /**
@@ -50,7 +52,7 @@ final class MergeLoop implements AutoCloseable {
    * @param byteCount the size of the merged batches; 0 for a replay
    * @param heldEditCount after a replay, the edits that remain in the quarantine
    * @param unapplied if not null, all that was left to do when the step began
-   * @param awaitsCorrections whether the next migration waits for the corrections of late edits
+   * @param waitState how the next migration waits for the corrections of late edits
    * @param problem why received changes do not apply; null if they do
    */
   record Step(
@@ -60,7 +62,7 @@ final class MergeLoop implements AutoCloseable {
       VersionVector applied,
       @Nullable List<Interval> unapplied,
       int schemaVersion,
-      boolean awaitsCorrections,
+      WritePauseController.State waitState,
       @Nullable String problem) {
     boolean hasProgress() {
       return byteCount > 0 || result.hasProgress() || unapplied == null;
@@ -82,15 +84,19 @@ final class MergeLoop implements AutoCloseable {
     migrationDelay = new MigrationDelay(site.getClock());
   }
 
-  /** Runs the pending migrations and one transaction; a merge only if {@code canMerge}. */
-  Step runStep(Replica replica, boolean canMerge) {
+  /**
+   * Runs the pending migrations and one transaction; a merge only if {@code canMerge}. It starts a write pause only if {@code canPauseWrites}.
+   */
+  Step runStep(Replica replica, boolean canMerge, boolean canPauseWrites) {
     installControlRecords(replica);
     migrationDelay.applyDueMigrations(replica);
     if (!replica.getSchema().findDrift().isEmpty()) {
+      waitState = replica.getWritePauseController().updatePause(/* canStart= */ false);
       return createStep(replica, new MergeResult(), 0, List.of());
     }
     MergeStart start = MergeStart.readState(replica.getDatabase());
     List<Interval> unapplied = listUnapplied(start.getVector(), replica.getSubscription());
+    waitState = replica.getWritePauseController().updatePause(canPauseWrites && unapplied.isEmpty());
     boolean isMergeDue = canMerge && !unapplied.isEmpty();
     boolean triesReplay = isReplayTurn || !isMergeDue;
     MergeResult replayed = triesReplay ? replica.replayBatches() : new MergeResult();
@@ -194,7 +200,7 @@ final class MergeLoop implements AutoCloseable {
         applied,
         unapplied,
         replica.getSchema().getVersion(),
-        replica.findCorrectionWait().isPresent(),
+        waitState,
         findProblem(replica));
   }
 

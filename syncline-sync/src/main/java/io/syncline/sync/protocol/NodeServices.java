@@ -53,7 +53,7 @@ public final class NodeServices {
     control = new ControlService(environment, site.getControlStore(), settings.heartbeatMillis());
     log = new LogService(environment, logOpener, settings.logReaderCount());
     replica = createReplicaWorker("replica");
-    applier = new Applier(environment.getClock(), log, replica, new MergeLoop(site, logOpener));
+    applier = new Applier(environment, log, replica, new MergeLoop(site, logOpener));
     clockRecorder = new ClockRecorder(environment.getClock(), site, replica);
   }
 

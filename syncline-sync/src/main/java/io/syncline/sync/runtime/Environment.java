@@ -43,6 +43,11 @@ public interface Environment {
     return replica.setExecutors(createStorageExecutors());
   }
 
+  /** Returns false if applications share a thread with the node, which a write pause would block. */
+  default boolean supportsWritePause() {
+    return true;
+  }
+
   /** Returns empty if writes to the files in {@code directory} cannot be observed. */
   default Optional<FileWatch> watchFiles(Path directory, Runnable listener) {
     return Optional.empty();

@@ -66,6 +66,11 @@ record ProcessEnvironment(SimulatedEnvironment delegate, CommitObserver observer
   }
 
   @Override
+  public boolean supportsWritePause() {
+    return false;
+  }
+
+  @Override
   public StorageExecutors createStorageExecutors() {
     return StorageExecutors.DIRECT.withCheckpointExecutor(createSerialExecutor("checkpoint"));
   }

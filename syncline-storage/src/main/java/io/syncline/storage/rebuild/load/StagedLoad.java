@@ -69,6 +69,7 @@ final class StagedLoad {
   /** Returns empty if it has changed nothing, and one SQL transaction may succeed. */
   static Optional<MergeResult> tryLoad(
       MergeStores live, Path snapshotFile, Supplier<StagedContents> contents) {
+    live.scheduler.getWalManager().getWritePause().stopPause();
     try {
       Optional<MergeResult> result = retryLoad(live, snapshotFile, contents);
       live.connection.releaseExemptions();

@@ -1,0 +1,108 @@
+package io.syncline.storage.migration;
+
+import io.syncline.core.row.Timestamp;
+import io.syncline.pages.wal.WritePause;
+import io.syncline.storage.batch.CorrectionConfirmations;
+import io.syncline.storage.batch.CorrectionWaitStore;
+import io.syncline.storage.batch.CorrectionWaitStore.Wait;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds the {@link CorrectionWait} of a site whose application makes a further late edit before
+ * each confirmation arrives. It starts a {@link WritePause}, during which the site pushes its last
+ * edits, receives their correction and migrates.
+ *
+ * <p>Each pause needs a new confirmation of a recent edit, which shows that headquarters is
+ * correcting. So an outage of headquarters costs at most one pause.
+ */
+public final class WritePauseController {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WritePauseController.class);
+
+  private static final long MIN_TIMEOUT_MILLIS = 15_000;
+
+  /** Also the greatest age of an edit whose confirmation starts a pause. */
+  private static final long MAX_TIMEOUT_MILLIS = 120_000;
+
+  /** A pause covers a running correction, the site's own, and two for other sites' edits. */
+  private static final int TIMEOUT_LATENCY_FACTOR = 4;
+
+  /** Limits pauses that end without a migration to a fifth of the time. */
+  private static final int RETRY_DELAY_FACTOR = 5;
+
+  private final ReplicaSchema schema;
+  private final WritePause pause;
+
+  /** The version whose wait the other fields describe; 0 if the site does not wait. */
+  private int version;
+
+  /** The site's confirmed clock at the start of the wait or during the last pause. */
+  private long baselineClock;
+
+  private long retryUptimeMillis;
+
+  /** The state of the wait after {@link #updatePause}. */
+  public enum State {
+    NOT_WAITING,
+    WAITING,
+
+    /** A confirmation has arrived, and the site has made late edits that it does not cover. */
+    RESTARTED,
+    PAUSED
+  }
+
+  public WritePauseController(ReplicaSchema schema, WritePause pause) {
+    this.schema = schema;
+    this.pause = pause;
+  }
+
+  /**
+   * Starts or stops the pause. Call it after each attempt to migrate, outside a transaction.
+   *
+   * @param canStart whether the site is pushing its edits and has no backlog to merge
+   */
+  public State updatePause(boolean canStart) {
+    Optional<Wait> wait = new CorrectionWaitStore(schema.getDatabase()).findWait();
+    if (wait.isEmpty()) {
+      stopPause();
+      version = 0;
+      retryUptimeMillis = 0;
+      return State.NOT_WAITING;
+    }
+    long confirmedClock =
+        new CorrectionConfirmations(schema.getDatabase())
+            .getConfirmedClock(wait.get().version(), schema.getSiteId());
+    if (wait.get().version() != version || pause.isActive()) {
+      version = wait.get().version();
+      baselineClock = confirmedClock;
+      return pause.isActive() ? State.PAUSED : State.WAITING;
+    } else if (!wait.get().awaitsOwnEdits() || confirmedClock <= baselineClock) {
+      return State.WAITING;
+    }
+    return canStart && tryStartPause(confirmedClock) ? State.PAUSED : State.RESTARTED;
+  }
+
+  public void stopPause() {
+    pause.stopPause();
+  }
+
+  private boolean tryStartPause(long confirmedClock) {
+    long latencyMillis =
+        Math.max(0, schema.getClock().getEpochMillis() - Timestamp.toEpochMillis(confirmedClock));
+    long uptimeMillis = schema.getClock().getUptime().millis();
+    if (latencyMillis > MAX_TIMEOUT_MILLIS || uptimeMillis < retryUptimeMillis) {
+      return false;
+    }
+    long timeoutMillis =
+        Math.min(MAX_TIMEOUT_MILLIS, MIN_TIMEOUT_MILLIS + TIMEOUT_LATENCY_FACTOR * latencyMillis);
+    baselineClock = confirmedClock;
+    retryUptimeMillis = uptimeMillis + RETRY_DELAY_FACTOR * timeoutMillis;
+    LOGGER.info(
+        "pausing writes until the migration to version={}, for at most timeoutMillis={}",
+        version,
+        timeoutMillis);
+    pause.startPause(timeoutMillis);
+    return true;
+  }
+}
