@@ -38,7 +38,7 @@ laptops showed placeholders such as `customer_id = 0`. That lasted while headqua
 None of these was measured.
 
 - A site with late edits stays on its version while headquarters is down, and an application that needs the new version does not open there.
-- A site that never pauses its edits of the rows and columns that the file uses for the time of a correction and a migration waits for up to 90 days.
+- A site that keeps editing the rows and columns that the file uses [blocks its saves](bugs/late22-writing-site-never-migrates.md) for a correction and the migration.
 - On migrated sites, late edits appear only after a run of the file. So do the author's later edits of other tables.
 - A single sync that pushes late edits takes up to 20 seconds longer.
 - A waiting site reads the row clocks of the file's tables, and merges all held corrections under the migration's write lock.
@@ -51,7 +51,5 @@ Headquarters applies a late edit before it corrects it, since a correction is co
 So does the snapshot of a waiting depot, to a site that has migrated.
 A rebuild after a revocation and the replacement of a corrupt file do not wait, nor does a restored site for the own edits that it regains. These are late20 in the known issues.
 
-Three costs are open bugs: [late22](bugs/late22-writing-site-never-migrates.md), [late23](bugs/late23-snapshot-needs-headquarters.md) and
+Two costs are open bugs: [late23](bugs/late23-snapshot-needs-headquarters.md) and
 [late24](bugs/late24-migration-needs-headquarters.md).
-
-With the waits, the script of corr25 passed in 7 of 7 runs. The reason was not traced and no listing code changed, so the bug stays listed, and its script may pass or fail.

@@ -38,8 +38,9 @@ def insert_before_two_versions(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_all()
 
     fleet.check_all_devices(QUERY, query_plain_sqlite([SCHEMA_SQL, LATE_SQL, *files], QUERY))
-    entries = [(entry["reason"], entry["key"]) for entry in list_dropped_values(fleet, "ana")]
-    check_equal(entries, [], "Ana's list, although her rows equal plain SQLite's")
+    for site in "ana", "hq":
+        entries = [(entry["reason"], entry["key"]) for entry in list_dropped_values(fleet, site)]
+        check_equal(entries, [], f"the list of {site}, although the rows equal plain SQLite's")
 
 
 run_scenario(insert_before_two_versions)

@@ -1,6 +1,5 @@
 package io.syncline.storage;
 
-import io.syncline.storage.migration.WritePauseController;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
@@ -53,6 +52,7 @@ import io.syncline.storage.migration.OldApplication;
 import io.syncline.storage.migration.OnlineMigrator;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.migration.ResidualBlocks;
+import io.syncline.storage.migration.WritePauseController;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.rebuild.load.MigratingLoad;
 import io.syncline.storage.rebuild.load.SnapshotLoader;

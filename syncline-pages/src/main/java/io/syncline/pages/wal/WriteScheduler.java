@@ -130,7 +130,9 @@ public final class WriteScheduler implements TransactionScheduler {
   /** Returns when each client that earlier transactions have blocked for long has retried. */
   public void awaitWaitingWriters() {
     long pauseMillis = getRemainingPauseMillis();
-    if (releaseMillis - waitStartMillis >= MAX_UNPAUSED_MILLIS && pauseMillis > 0 && !walManager.getWritePause().isActive()) {
+    if (releaseMillis - waitStartMillis >= MAX_UNPAUSED_MILLIS
+        && pauseMillis > 0
+        && !walManager.getWritePause().isActive()) {
       sleeper.accept(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
     }
   }

@@ -10,9 +10,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -54,13 +56,14 @@ class CorrectedRowHistoryTest {
           "SELECT line.id FROM line JOIN job ON job.id = job_id",
           "SELECT customer_id, total FROM invoice");
 
-  static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("syncline.fuzz.seedCount", 4));
+  static Stream<Arguments> listSeeds() {
+    return CorrectionFleet.combineWithWaitModes(
+        LongStream.range(0, Long.getLong("syncline.fuzz.seedCount", 4)));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void replicasEqualPlainSqlite(long seed, @TempDir Path directory) {
+  void replicasEqualPlainSqlite(long seed, boolean awaitsCorrections, @TempDir Path directory) {
     Random random = new Random(seed);
     StringBuilder lateScript = new StringBuilder();
     StringBuilder newScript = new StringBuilder();
@@ -69,6 +72,7 @@ class CorrectedRowHistoryTest {
             new CorrectionFleet(
                 directory, 5, seed % 2 == 0 ? WriterMode.SQL : WriterMode.PAGE, SCHEMA);
         Database plain = Database.createInMemory()) {
+      fleet.setAwaitsCorrections(awaitsCorrections);
       fleet.publishMigration(Text.format(FILE_TEMPLATE, ""));
       List<Replica> laptops = new ArrayList<>(fleet.getReplicas().subList(1, 5));
       laptops.subList(2, 4).forEach(fleet::migrateSite);

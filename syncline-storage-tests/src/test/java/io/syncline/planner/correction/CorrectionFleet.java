@@ -37,7 +37,9 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.Arguments;
 
 /** Replicas that exchange batches through one log. Site 1 is headquarters. */
 final class CorrectionFleet implements Clock, AutoCloseable {
@@ -126,10 +128,21 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   }
 
   /**
-   * Makes {@link #migrateSite} await corrections. Otherwise it does not, as below feature level 5.
+   * Sets whether {@link #migrateSite} awaits corrections. By default it does not, as below feature
+   * level 5.
    */
-  void enableCorrectionWaits() {
-    awaitsCorrections = true;
+  void setAwaitsCorrections(boolean awaitsCorrections) {
+    this.awaitsCorrections = awaitsCorrections;
+  }
+
+  /**
+   * Returns the arguments {@code seed} and {@code awaitsCorrections}, with both values for each
+   * seed.
+   */
+  static Stream<Arguments> combineWithWaitModes(LongStream seeds) {
+    return seeds
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, false), Arguments.of(seed, true)));
   }
 
   void migrateSite(Replica site) {

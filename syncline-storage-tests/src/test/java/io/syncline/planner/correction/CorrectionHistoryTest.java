@@ -248,6 +248,17 @@ class CorrectionHistoryTest {
   @ParameterizedTest
   @MethodSource("listScenarios")
   void replicasEqualPlainSqlite(List<FileWorkload> files, @TempDir Path directory) {
+    checkHistories(files, /* awaitsCorrections= */ false, directory);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listScenarios")
+  void waitingReplicasEqualPlainSqlite(List<FileWorkload> files, @TempDir Path directory) {
+    checkHistories(files, /* awaitsCorrections= */ true, directory);
+  }
+
+  private static void checkHistories(
+      List<FileWorkload> files, boolean awaitsCorrections, Path directory) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
       SplittableRandom random = new SplittableRandom(31 * seed + files.get(0).sql.hashCode());
       try (CorrectionFleet fleet =
@@ -257,6 +268,7 @@ class CorrectionHistoryTest {
                   random.nextBoolean() ? WriterMode.SQL : WriterMode.PAGE,
                   SCHEMA);
           Database plain = Database.createInMemory()) {
+        fleet.setAwaitsCorrections(awaitsCorrections);
         String script = runHistory(fleet, files, random, seed % 2 == 1);
         plain.executeScript("CREATE TABLE deleted(id);" + script);
         for (Replica site : fleet.getReplicas()) {
@@ -381,8 +393,8 @@ class CorrectionHistoryTest {
         if (random.nextInt(20) < (site.getSiteId() - 2) * (site.getSiteId() - 2) * 2) {
           fleet.migrateSite(site); // Site 2 stays on version 1.
         }
-        int version = site.getSchema().getVersion();
         fleet.pullBatches(site, batch -> random.nextInt(5) > 0);
+        int version = site.getSchema().getVersion();
         List<String> templates = version == 1 ? VERSION_1_WRITES : files.get(version - 2).writes;
         String sql =
             templates.isEmpty()

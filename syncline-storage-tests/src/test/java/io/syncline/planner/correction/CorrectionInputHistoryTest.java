@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -79,19 +80,21 @@ class CorrectionInputHistoryTest {
 
   @TempDir Path directory;
 
-  static LongStream listSeeds() {
+  static Stream<Arguments> listSeeds() {
     long firstSeed = Long.getLong("syncline.fuzz.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("syncline.fuzz.seedCount", 6));
+    return CorrectionFleet.combineWithWaitModes(
+        LongStream.range(firstSeed, firstSeed + Long.getLong("syncline.fuzz.seedCount", 6)));
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void noRunLacksAnInput(long seed) throws IOException {
+  void noRunLacksAnInput(long seed, boolean awaitsCorrections) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     truncatesLog = seed % 3 == 2;
     try (CorrectionFleet fleet =
         new CorrectionFleet(
             directory, 5, random.nextBoolean() ? WriterMode.SQL : WriterMode.PAGE, SCHEMA)) {
+      fleet.setAwaitsCorrections(awaitsCorrections);
       backups.add(fleet.backUpHeadquarters());
       for (int step = 0; step < STEP_COUNT; step++) {
         if (step % STEPS_PER_FILE == 10 && step / STEPS_PER_FILE < FILES.size()) {

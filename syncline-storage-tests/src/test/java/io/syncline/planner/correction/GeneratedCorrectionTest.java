@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -83,13 +84,15 @@ class GeneratedCorrectionTest {
   private FileGenerator generator;
   private CorrectionFleet fleet;
 
-  static LongStream listSeeds() {
-    return LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT);
+  static Stream<Arguments> listSeeds() {
+    return CorrectionFleet.combineWithWaitModes(
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT));
   }
 
-  @ParameterizedTest(name = "seed={0}")
+  @ParameterizedTest(name = "seed={0}, awaitsCorrections={1}")
   @MethodSource("listSeeds")
-  void resultAndListEqualPlainSqlite(long seed, @TempDir Path directory) {
+  void resultAndListEqualPlainSqlite(
+      long seed, boolean awaitsCorrections, @TempDir Path directory) {
     random = new SplittableRandom(seed);
     generator = new FileGenerator(random);
     Arrival arrival = Arrival.values()[(int) (seed % Arrival.values().length)];
@@ -101,6 +104,7 @@ class GeneratedCorrectionTest {
         new CorrectionFleet(
             directory, 4, WriterMode.SQL, FileGenerator.SCHEMA + FileGenerator.ROWS)) {
       fleet = openFleet;
+      fleet.setAwaitsCorrections(awaitsCorrections);
       FeatureLevelStore.writeLevel(fleet.getHeadquarters().getDatabase(), level);
       Set<LateValue> initialValues = readValues(fleet.getHeadquarters().getDatabase());
       List<List<Batch>> batchesByAuthor = makeLateEdits();

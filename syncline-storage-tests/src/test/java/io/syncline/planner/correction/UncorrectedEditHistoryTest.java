@@ -92,7 +92,7 @@ class UncorrectedEditHistoryTest {
         statesByAuthor.put(siteId, new TreeMap<>(Map.of("J" + siteId, "new")));
       }
       fleet.exchangeBatches();
-      fleet.enableCorrectionWaits();
+      fleet.setAwaitsCorrections(true);
       fleet.setStateListener(this::checkState);
       List<File> files = new ArrayList<>(List.of(File.values()));
       for (int step = 0; step < STEP_COUNT; step++) {
@@ -193,27 +193,6 @@ class UncorrectedEditHistoryTest {
   }
 
   @Test
-  @ExpectedFailure("late22")
-  void siteMigratesWhileItKeepsWritingUsedColumn(@TempDir Path directory) {
-    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
-      Replica laptop = fleet.getReplicas().get(1);
-      fleet.publishMigration(File.LOOKUP.sql);
-      fleet.editRows(laptop, "UPDATE job SET state = 'open'");
-      for (String state : List.of("done", "new", "open")) {
-        correctEdits(fleet, laptop);
-        fleet.editRows(laptop, "UPDATE job SET state = '" + state + "'");
-        fleet.migrateSite(laptop);
-        fleet.pullBatches(laptop, batch -> true);
-        if (laptop.getSchema().getVersion() == 2) {
-          break;
-        }
-      }
-
-      assertThat(laptop.getSchema().getVersion()).isEqualTo(2);
-    }
-  }
-
-  @Test
   @ExpectedFailure("late24")
   void siteWithLateEditAppliesNewerEditsWithoutHeadquarters(@TempDir Path directory) {
     try (CorrectionFleet fleet = createWaitingFleet(directory)) {
@@ -235,7 +214,7 @@ class UncorrectedEditHistoryTest {
   private static CorrectionFleet createWaitingFleet(Path directory) {
     CorrectionFleet fleet = new CorrectionFleet(directory, 3, WriterMode.SQL, SCHEMA);
     fleet.exchangeBatches();
-    fleet.enableCorrectionWaits();
+    fleet.setAwaitsCorrections(true);
     return fleet;
   }
 

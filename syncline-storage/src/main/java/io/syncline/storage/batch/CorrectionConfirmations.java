@@ -165,7 +165,9 @@ public final class CorrectionConfirmations {
   /** Returns the last confirmed edit of {@code authorId}, or 0 if no confirmation is stored. */
   public long getConfirmedClock(int version, int authorId) {
     return database.queryLong(
-        "SELECT max(clock) FROM _syncline_confirmation WHERE version = ? AND site_id = ?", version, authorId);
+        "SELECT max(clock) FROM _syncline_confirmation WHERE version = ? AND site_id = ?",
+        version,
+        authorId);
   }
 
   /** Returns 0 if no notice of {@code version} is stored. */

@@ -19,6 +19,7 @@ import io.syncline.storage.row.TableRows;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -102,26 +103,33 @@ public final class DiscardedWriteStore {
     }
     if (isIgnored) {
       storeIgnoredWrite(migration, table, row, write);
-    } else if (!isLateForStatement(history, table, time)) {
-      store.addToValueCount(
-          -database.execute(
-              "DELETE FROM _syncline_missed WHERE (table_id, row_key, column_id, clock, site_id) = (?, ?, ?, ?, ?)",
-              table.getId(),
-              row.key().getBytes(),
-              write.columnId(),
-              time.clock(),
-              time.siteId()));
+      return;
+    }
+    // A write has one entry, which a statement that ran at headquarters can have listed too. That
+    // of a corrected file lists it by a notice, of which release 0.4.0 kept only the version.
+    List<Migration> statementMigrations = listStatementMigrations(history, table, time);
+    if (statementMigrations.stream()
+        .allMatch(other -> other.isCorrectedAt(clock.getEpochMillis()))) {
+      store.unlistWrite(
+          table,
+          row,
+          write,
+          statementMigrations.isEmpty() ? Optional.empty() : Optional.of(migration.getVersion()));
     }
   }
 
-  /** A write has one entry, which a statement that ran at headquarters can have listed too. */
-  private static boolean isLateForStatement(SchemaHistory history, Table table, Timestamp time) {
+  /**
+   * Returns the migrations whose statements used {@code table} without the write at {@code time}.
+   */
+  private static List<Migration> listStatementMigrations(
+      SchemaHistory history, Table table, Timestamp time) {
     return IntStream.rangeClosed(table.getCreatedVersion() + 1, history.getVersion())
         .mapToObj(version -> history.findMigration(version).orElseThrow())
-        .anyMatch(
+        .filter(
             migration ->
                 isLate(migration, time)
-                    && migration.getResidualEffects().findTableUse(table.getId()).isPresent());
+                    && migration.getResidualEffects().findTableUse(table.getId()).isPresent())
+        .toList();
   }
 
   private void storeIgnoredWrite(Migration migration, Table table, RowState row, Cell write) {

@@ -14,6 +14,7 @@ import io.syncline.storage.sqlite.RowPurger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -55,8 +56,8 @@ public final class DroppedValues {
   private static final String MISSED_TABLE = "_syncline_missed";
 
   /**
-   * Has the rows of notices that this site does not list, so that a snapshot carries them to an
-   * author that never merges the notice's batch.
+   * Has the rows of all notices. A snapshot carries them to an author that never merges the
+   * notice's batch, and they mark the listed writes that no later merge can unlist.
    */
   private static final String NOTICE_TABLE = "_syncline_notice";
 
@@ -222,10 +223,30 @@ public final class DroppedValues {
       if (row.get(SITE_ID_INDEX) instanceof Value.IntegerValue siteId
           && isListedAuthor.test((int) siteId.value())) {
         addToValueCount(insertRow(MISSED_TABLE, row.toArray()));
-      } else {
-        insertRow(NOTICE_TABLE, row.toArray());
       }
+      insertRow(NOTICE_TABLE, row.toArray());
     }
+  }
+
+  /**
+   * Deletes the entry of the missed {@code write}, unless a notice has listed it too.
+   *
+   * @param version if present, only an entry of that migration is deleted
+   */
+  void unlistWrite(Table table, RowState row, Cell write, Optional<Integer> version) {
+    addToValueCount(
+        -database.execute(
+            Text.format(
+                "DELETE FROM %1$s WHERE %3$s AND dropped_version = coalesce(?6, dropped_version) AND NOT EXISTS (SELECT 1 FROM %2$s WHERE %3$s)",
+                MISSED_TABLE,
+                NOTICE_TABLE,
+                "(table_id, row_key, column_id, clock, site_id) = (?1, ?2, ?3, ?4, ?5)"),
+            table.getId(),
+            row.key().getBytes(),
+            write.columnId(),
+            write.timestamp().clock(),
+            write.timestamp().siteId(),
+            version.orElse(null)));
   }
 
   /** Deletes the values received before {@code beforeMillis} and returns their count. */

@@ -77,13 +77,13 @@ public final class OnlineMigrator {
   private Map<Integer, Long> estimateScans(Catalog catalog, List<Migration> group) {
     // Another process can have applied the group since it was chosen.
     boolean isNext = !group.isEmpty() && group.get(0).getVersion() == catalog.getVersion() + 1;
-    return !canUsePageWriter() || !isNext
-        ? Map.of()
-        : estimator.estimateMigrations(catalog, group);
+    return !canUsePageWriter() || !isNext ? Map.of() : estimator.estimateMigrations(catalog, group);
   }
 
   private boolean canUsePageWriter() {
-    return environment != null && !database.isInTransaction() && !environment.walManager().getWritePause().isActive();
+    return environment != null
+        && !database.isInTransaction()
+        && !environment.walManager().getWritePause().isActive();
   }
 
   boolean exceedsLockLimit(Catalog catalog, List<Migration> group) {

@@ -6,6 +6,7 @@ import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.CorrectionWaitStore.Wait;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,7 @@ public final class WritePauseController {
   private static final int TIMEOUT_LATENCY_FACTOR = 4;
 
   /** Limits pauses that end without a migration to a fifth of the time. */
-  private static final int RETRY_DELAY_FACTOR = 5;
+  private static final int RETRY_DELAY_FACTOR = 4;
 
   private final ReplicaSchema schema;
   private final WritePause pause;
@@ -41,6 +42,11 @@ public final class WritePauseController {
   private long baselineClock;
 
   private long retryUptimeMillis;
+
+  /** The limits of the pause that was active in the last {@link #updatePause}, if any. */
+  private @Nullable Period period;
+
+  private record Period(long startUptimeMillis, long timeoutMillis) {}
 
   /** The state of the wait after {@link #updatePause}. */
   public enum State {
@@ -67,8 +73,14 @@ public final class WritePauseController {
     if (wait.isEmpty()) {
       stopPause();
       version = 0;
-      retryUptimeMillis = 0;
+      period = null;
       return State.NOT_WAITING;
+    }
+    if (period != null && !pause.isActive()) {
+      long uptimeMillis = schema.getClock().getUptime().millis();
+      long durationMillis = Math.min(period.timeoutMillis, uptimeMillis - period.startUptimeMillis);
+      retryUptimeMillis = uptimeMillis + RETRY_DELAY_FACTOR * durationMillis;
+      period = null;
     }
     long confirmedClock =
         new CorrectionConfirmations(schema.getDatabase())
@@ -97,7 +109,7 @@ public final class WritePauseController {
     long timeoutMillis =
         Math.min(MAX_TIMEOUT_MILLIS, MIN_TIMEOUT_MILLIS + TIMEOUT_LATENCY_FACTOR * latencyMillis);
     baselineClock = confirmedClock;
-    retryUptimeMillis = uptimeMillis + RETRY_DELAY_FACTOR * timeoutMillis;
+    period = new Period(uptimeMillis, timeoutMillis);
     LOGGER.info(
         "pausing writes until the migration to version={}, for at most timeoutMillis={}",
         version,

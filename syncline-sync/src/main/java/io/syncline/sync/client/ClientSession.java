@@ -234,9 +234,9 @@ final class ClientSession implements Link.Listener, PushSender.Target {
       case RECEIPT -> pushSender.receiveReceipt(message.getReceipt());
       case REJECTION -> stopPush(describeRejection(message.getRejection()));
       case IS_ISOLATED -> {
- isDepotIsolated = message.getIsIsolated();
- updateWritePause();
-}
+        isDepotIsolated = message.getIsIsolated();
+        updateWritePause();
+      }
       case REPORT_REPLY -> reporter.receiveReply(message.getReportReply());
       case UNAVAILABLE ->
           throw Link.createUnreachableError("it truncated its log during the round");

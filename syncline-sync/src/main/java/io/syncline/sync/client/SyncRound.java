@@ -1,11 +1,11 @@
 package io.syncline.sync.client;
 
-import io.syncline.storage.migration.WritePauseController;
 import io.syncline.core.SynclineException;
 import io.syncline.core.partition.Subscription;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.migration.WritePauseController;
 import io.syncline.sync.bootstrap.SnapshotCatchUp;
 import io.syncline.sync.control.PartitionRecords;
 import io.syncline.sync.device.SyncProgress;
@@ -38,7 +38,10 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
   private static final int MAX_EXTRA_PULL_COUNT = 3;
   private static final List<Integer> CORRECTION_DELAY_HEARTBEAT_COUNTS = List.of(1, 1, 2, 4, 4, 8);
 
-  /** Further pulls of a site that has edited since its last confirmation, as it would after this round. */
+  /**
+   * Further pulls of a site that has edited since its last confirmation, as it would after this
+   * round.
+   */
   private static final int MAX_RESTARTED_PULL_COUNT = 100;
 
   private final NodeServices services;
@@ -242,7 +245,8 @@ final class SyncRound implements Failover.Exchange<SyncResult> {
     long heartbeatMillis = services.getSettings().heartbeatMillis();
     WritePauseController.State state = services.getApplier().getWaitState();
     if (state == WritePauseController.State.PAUSED
-        || (state == WritePauseController.State.RESTARTED && restartedPullCount++ < MAX_RESTARTED_PULL_COUNT)) {
+        || (state == WritePauseController.State.RESTARTED
+            && restartedPullCount++ < MAX_RESTARTED_PULL_COUNT)) {
       return OptionalLong.of(heartbeatMillis);
     }
     return hasPushedEdits() && correctionPullCount < CORRECTION_DELAY_HEARTBEAT_COUNTS.size()

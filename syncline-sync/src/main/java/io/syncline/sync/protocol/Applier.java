@@ -1,12 +1,12 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.sync.runtime.Environment;
-import io.syncline.storage.migration.WritePauseController;
 import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.migration.WritePauseController;
+import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +56,11 @@ public final class Applier {
     void onStep(MergeResult result, long byteCount, long heldEditCount);
   }
 
-  Applier(Environment environment, LogService log, StorageWorker<Replica> replica, MergeLoop mergeLoop) {
+  Applier(
+      Environment environment,
+      LogService log,
+      StorageWorker<Replica> replica,
+      MergeLoop mergeLoop) {
     clock = environment.getClock();
     isWritePauseSupported = environment.supportsWritePause();
     this.log = log;

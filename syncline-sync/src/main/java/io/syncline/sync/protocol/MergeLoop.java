@@ -1,6 +1,5 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.storage.migration.WritePauseController;
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
@@ -19,6 +18,7 @@ import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.MergeStart;
 import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.WritePauseController;
 import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.site.Site;
@@ -85,7 +85,8 @@ final class MergeLoop implements AutoCloseable {
   }
 
   /**
-   * Runs the pending migrations and one transaction; a merge only if {@code canMerge}. It starts a write pause only if {@code canPauseWrites}.
+   * Runs the pending migrations and one transaction; a merge only if {@code canMerge}. It starts a
+   * write pause only if {@code canPauseWrites}.
    */
   Step runStep(Replica replica, boolean canMerge, boolean canPauseWrites) {
     installControlRecords(replica);
@@ -96,7 +97,8 @@ final class MergeLoop implements AutoCloseable {
     }
     MergeStart start = MergeStart.readState(replica.getDatabase());
     List<Interval> unapplied = listUnapplied(start.getVector(), replica.getSubscription());
-    waitState = replica.getWritePauseController().updatePause(canPauseWrites && unapplied.isEmpty());
+    waitState =
+        replica.getWritePauseController().updatePause(canPauseWrites && unapplied.isEmpty());
     boolean isMergeDue = canMerge && !unapplied.isEmpty();
     boolean triesReplay = isReplayTurn || !isMergeDue;
     MergeResult replayed = triesReplay ? replica.replayBatches() : new MergeResult();

@@ -43,7 +43,9 @@ public interface Environment {
     return replica.setExecutors(createStorageExecutors());
   }
 
-  /** Returns false if applications share a thread with the node, which a write pause would block. */
+  /**
+   * Returns false if applications share a thread with the node, which a write pause would block.
+   */
   default boolean supportsWritePause() {
     return true;
   }

@@ -1,0 +1,168 @@
+package io.syncline.planner.correction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.wal.WalManager;
+import io.syncline.pages.wal.WritePause;
+import io.syncline.storage.Replica;
+import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.migration.WritePauseController.State;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A site migrates although its application saves whenever it gets the write lock. */
+@Tag("full")
+class WritePauseTest {
+  private static final int MAX_ROUND_COUNT = 6;
+  private static final String SCHEMA =
+      """
+      CREATE TABLE customer(id INTEGER PRIMARY KEY, region TEXT); INSERT INTO customer VALUES (1, 'north');
+      CREATE TABLE job(id INTEGER PRIMARY KEY, customer_id INT)""";
+  private static final String BACKFILL_SQL =
+      "ALTER TABLE job ADD region{version} TEXT; UPDATE job SET region{version} = (SELECT region FROM customer WHERE id = customer_id)";
+
+  @TempDir Path directory;
+  private int savedRowCount;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("syncline.fuzz.seedCount", 6));
+  }
+
+  /** Both laptops write, so each also awaits the confirmation of the other's edits. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void siteMigratesWhileItKeepsWritingUsedColumn(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    try (CorrectionFleet fleet = createFleet(seed % 2 == 0 ? WriterMode.SQL : WriterMode.PAGE)) {
+      int lastVersion = random.nextInt(2, 4);
+      if (lastVersion == 3) {
+        fleet.publishMigration(BACKFILL_SQL.replace("{version}", "3"));
+      }
+      for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+        for (Replica laptop : fleet.getReplicas().subList(1, 3)) {
+          if (laptop.getSchema().getVersion() < lastVersion) {
+            trySave(fleet, laptop);
+            pushEdits(fleet, laptop);
+            if (random.nextBoolean()) {
+              correctEdits(fleet);
+            }
+            trySave(fleet, laptop);
+            pullAndUpdatePause(fleet, laptop);
+            trySave(fleet, laptop);
+          }
+        }
+        correctEdits(fleet);
+      }
+
+      for (Replica laptop : fleet.getReplicas().subList(1, 3)) {
+        assertThat(laptop.getSchema().getVersion()).isEqualTo(lastVersion);
+        assertThat(trySave(fleet, laptop)).isTrue();
+        laptop.sealEdits();
+      }
+      fleet.syncAll();
+      fleet.assertRows("SELECT count(*) FROM job", String.valueOf(savedRowCount));
+    }
+  }
+
+  @Test
+  void pauseNeedsNewConfirmationOfRecentEdit() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.SQL)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      trySave(fleet, laptop);
+      assertThat(pullAndUpdatePause(fleet, laptop)).isEqualTo(State.WAITING);
+      assertThat(confirmAndSave(fleet, laptop, Duration.ofMinutes(3))).isEqualTo(State.RESTARTED);
+      assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.PAUSED);
+      assertThat(trySave(fleet, laptop)).isFalse();
+
+      laptop.getWritePauseController().stopPause();
+      assertThat(pullAndUpdatePause(fleet, laptop)).isEqualTo(State.WAITING);
+      fleet.advanceTime(Duration.ofSeconds(30));
+      assertThat(trySave(fleet, laptop)).isTrue();
+      assertThat(pullAndUpdatePause(fleet, laptop)).isEqualTo(State.WAITING);
+    }
+  }
+
+  @Test
+  void failedPauseDelaysTheNext() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.SQL)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      trySave(fleet, laptop);
+      pullAndUpdatePause(fleet, laptop);
+      assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.PAUSED);
+      fleet.advanceTime(Duration.ofSeconds(10));
+      laptop.getWritePauseController().stopPause();
+
+      assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.RESTARTED);
+      assertThat(confirmAndSave(fleet, laptop, Duration.ofSeconds(41))).isEqualTo(State.PAUSED);
+    }
+  }
+
+  @Test
+  void timeoutReleasesLockWithoutTheReplicaThread() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.SQL);
+        WalManager walManager =
+            new WalManager(fleet.getHeadquarters().getDatabase().getFile(), Runnable::run)) {
+      WritePause pause = walManager.getWritePause();
+      pause.startPause(200);
+
+      fleet.editRows(fleet.getHeadquarters(), "DELETE FROM customer");
+
+      assertThat(pause.isActive()).isFalse();
+    }
+  }
+
+  private CorrectionFleet createFleet(WriterMode writerMode) {
+    CorrectionFleet fleet = new CorrectionFleet(directory, 3, writerMode, SCHEMA);
+    fleet.exchangeBatches();
+    fleet.setAwaitsCorrections(true);
+    fleet.publishMigration(BACKFILL_SQL.replace("{version}", "2"));
+    return fleet;
+  }
+
+  /** Saves a row while the confirmation of the earlier ones is in transit for {@code delay}. */
+  private State confirmAndSave(CorrectionFleet fleet, Replica laptop, Duration delay) {
+    pushEdits(fleet, laptop);
+    correctEdits(fleet);
+    fleet.advanceTime(delay);
+    assertThat(trySave(fleet, laptop)).isTrue();
+    return pullAndUpdatePause(fleet, laptop);
+  }
+
+  /** Inserts a row through an application's connection, unless the write lock is held. */
+  private boolean trySave(CorrectionFleet fleet, Replica laptop) {
+    int previousCount = savedRowCount;
+    try (Database application = Database.open(laptop.getDatabase().getFile(), fleet)) {
+      application.runOptionalTransaction(
+          () ->
+              application.execute(
+                  "INSERT INTO job(id, customer_id) VALUES (?, 1)", ++savedRowCount));
+    }
+    fleet.advanceTime(Duration.ofMillis(10));
+    return savedRowCount > previousCount;
+  }
+
+  private static void pushEdits(CorrectionFleet fleet, Replica laptop) {
+    laptop.sealEdits();
+    fleet.pushBatches(laptop);
+  }
+
+  private static void correctEdits(CorrectionFleet fleet) {
+    fleet.pullBatches(fleet.getHeadquarters(), batch -> true);
+    fleet.correctLateEdits(() -> {});
+    fleet.pushBatches(fleet.getHeadquarters());
+  }
+
+  private static State pullAndUpdatePause(CorrectionFleet fleet, Replica laptop) {
+    fleet.migrateSite(laptop);
+    fleet.pullBatches(laptop, batch -> true);
+    return laptop.getWritePauseController().updatePause(/* canStart= */ true);
+  }
+}
