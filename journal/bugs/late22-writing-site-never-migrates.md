@@ -24,7 +24,8 @@ from a confirmation that did not end the wait until it has migrated ([the rules]
 
 **Cost.** Saves wait for one to four corrections and the migration, which then runs under the lock: 3 s for a small table, 6 s with eight clients that never sleep, and 16 s for 200,000 rows,
 in one run each on an overloaded machine. A client with a shorter busy timeout gets `SQLITE_BUSY`. A single `sync` can take two minutes longer.
-While a correction takes over two minutes no pause starts, and a site that keeps writing still waits.
+
+**Open.** While a correction takes over two minutes no pause starts, because saves would wait for longer than that. A site that keeps writing then still waits.
 
 **Tests.** `tests/system/corrections/editing_laptop_never_migrates.py` and `writing_site_never_migrates.py`; `WritePauseTest`, which replaces the expected failure in `UncorrectedEditHistoryTest`.
 That test wrote without regard to the write lock, so no pause could pass it.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.wal.WalManager;
 import io.syncline.pages.wal.WritePause;
+import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.migration.WritePauseController.State;
@@ -87,6 +88,23 @@ class WritePauseTest {
       fleet.advanceTime(Duration.ofSeconds(30));
       assertThat(trySave(fleet, laptop)).isTrue();
       assertThat(pullAndUpdatePause(fleet, laptop)).isEqualTo(State.WAITING);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("late22")
+  void siteMigratesWhileCorrectionsTakeMinutes() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.SQL)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+        pushEdits(fleet, laptop);
+        correctEdits(fleet);
+        fleet.advanceTime(Duration.ofMinutes(3));
+        trySave(fleet, laptop);
+        pullAndUpdatePause(fleet, laptop);
+      }
+
+      assertThat(laptop.getSchema().getVersion()).isEqualTo(2);
     }
   }
 
