@@ -1,12 +1,15 @@
-# A file that reuses one name and renames another removes own objects
+# A file that reused one name and renamed another removed own objects (local73)
 
-**Found by.** An independent, model-run test of the fixes. Release 0.4.0 does not have it, and its cause comes from reading.
+**Found by** an independent, model-run test of the fixes. Release 0.4.0 does not have it.
 
-**Symptom.** After `RENAME notes TO old_notes`, `ADD notes` and `RENAME status TO state`, sync removes, with a warning, a
-full-text trigger that uses `notes` and `status`.
+**Symptom.** After `RENAME notes TO old_notes`, `ADD notes` and `RENAME status TO state`, sync removed, with a warning, a
+full-text trigger that used `notes` and `status`. So it did after a drop and a new ADD of `notes`, and `migrate` refused such a rebuild if the trigger was published.
 
-**Cause.** `SiteObjects` restores the old text without the other renames.
+**Cause.** An object that must keep a name is absent while the renames run, and came back with all of its old text.
 
-**Fix.** None yet.
+**Fix.** `ReusedNames.applyOtherRenames` lets SQLite rename the other tables and columns to placeholders in a savepoint, and puts
+the new names into that text. `SiteObjects` and `StepPlanner` restore the result.
 
-**Tests.** None yet.
+**Cost.** One undone ALTER TABLE for each such object and renamed name. Not measured.
+
+**Tests.** `ReusedNameTest.triggerThatKeepsReusedNameFollowsOtherRenames`; its five cases failed before the fix.

@@ -6,6 +6,6 @@
 
 **Cause.** `migrate` now refuses such a file, but one that is already published keeps its action.
 
-**Fix.** On a site that is pinned before such a key, `ReplaceActionGuards` skips the action while an INSERT replaces the parent. SQLite then checks the key as for NO ACTION, so a REPLACE that changes the parent's key fails. A DELETE still runs the action, as does a key change under `ON UPDATE SET NULL`. Only such sites get the triggers.
+**Fix.** On a site that is pinned before such a key, `ReplaceActionGuards` skips the action while an INSERT replaces the parent. SQLite then checks the key as for NO ACTION, so a REPLACE that changes the parent's key fails. [A DELETE or key change fails](client62-old-delete-runs-added-action.md). Only such sites get the triggers.
 
 **Tests.** `previous_compatible_file_keeps_cascade.py`; `OldApplicationTest.replaceRunsNoAddedForeignKeyAction`.

@@ -6,6 +6,6 @@
 
 **Cause.** The query for a local child table sorted by its key.
 
-**Fix.** It sorts with BINARY. A WITHOUT ROWID table with such a key cannot be scanned at all, and is left out.
+**Fix.** It sorts with BINARY. A WITHOUT ROWID table with such a key cannot be scanned at all, and was left out until [client63](client63-violations-omit-collated-table.md).
 
 **Tests.** `violations_fail_on_local_collation.py`.

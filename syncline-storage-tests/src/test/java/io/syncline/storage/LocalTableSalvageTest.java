@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.time.Clock;
+import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.salvage.PlainDatabaseTransfer;
@@ -14,6 +15,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -158,6 +161,76 @@ class LocalTableSalvageTest {
     }
   }
 
+  /** The site's own table stops its file at the previous version. */
+  @Test
+  void omitsDroppedTriggerAlthoughSnapshotIsNewer() throws IOException {
+    createFileWithoutSearchTriggers("CREATE TABLE local_draft(body)");
+    fleet.publishMigration(
+        """
+        CREATE TABLE local_draft(body); CREATE TABLE local_log(id);
+        CREATE TRIGGER local_log_insert AFTER INSERT ON note BEGIN INSERT INTO local_log VALUES (new.id); END""");
+    fleet.applyMigrations(successor);
+    damageRootPage("job");
+
+    salvagePreviousFile();
+
+    assertThat(
+            successor
+                .getDatabase()
+                .queryList(
+                    "SELECT name FROM sqlite_schema WHERE type = 'trigger' AND name GLOB 'local_*'",
+                    row -> row.getString(0)))
+        .containsExactly("local_log_insert");
+  }
+
+  /** A trigger that the file lacks can have been dropped, or be on the damaged page. */
+  @Test
+  void rebuildsIndexOfTriggerThatDamagedSchemaLacks() throws IOException {
+    createFileWithoutSearchTriggers(
+        IntStream.range(0, 3)
+            .mapToObj(
+                index ->
+                    Text.format(
+                        "CREATE VIEW local_view_%d AS SELECT '%s';", index, "x".repeat(3000)))
+            .collect(Collectors.joining()));
+    long offset;
+    try (Database database = Database.openReadOnly(previousFile)) {
+      offset =
+          database.queryLong(
+              "SELECT pgoffset FROM dbstat WHERE name = 'sqlite_schema' AND pagetype = 'leaf' ORDER BY path DESC");
+    }
+    overwritePage(offset);
+
+    assertThat(salvagePreviousFile()).anyMatch(loss -> loss.contains("definition is unreadable"));
+
+    Database database = successor.getDatabase();
+    database.executeScript("UPDATE note SET body = 'valve'");
+    database.executeScript(
+        "INSERT INTO local_search(local_search, rank) VALUES ('integrity-check', 1)");
+    assertThat(database.queryLong("SELECT rowid FROM local_search('valve')")).isOne();
+  }
+
+  /** The file's full-text index lacks its one row. */
+  private void createFileWithoutSearchTriggers(String lastSql) {
+    fleet.publishMigration(
+        """
+        CREATE TABLE note(id INTEGER PRIMARY KEY, body TEXT);
+        CREATE VIRTUAL TABLE local_search USING fts5(body, content='note', content_rowid='id');
+        CREATE TRIGGER local_insert AFTER INSERT ON note BEGIN INSERT INTO local_search(rowid, body) VALUES (new.id, new.body); END;
+        CREATE TRIGGER local_update AFTER UPDATE ON note BEGIN
+          INSERT INTO local_search(local_search, rowid, body) VALUES ('delete', old.id, old.body);
+          INSERT INTO local_search(rowid, body) VALUES (new.id, new.body);
+        END""");
+    fleet.applyMigrations(successor);
+    DatabaseFiles.copyPages(successor.getDatabase(), previousFile);
+    try (Database database = Database.open(previousFile, Clock.SYSTEM)) {
+      database.executeScript(
+          "DROP TRIGGER local_insert; DROP TRIGGER local_update; INSERT INTO note VALUES (1, 'pump');"
+              + lastSql);
+      database.executeScript("PRAGMA wal_checkpoint(TRUNCATE)");
+    }
+  }
+
   /** Returns the result of {@link #readContent} before the damage. */
   private String createCorruptFile(String definition) throws IOException, SQLException {
     DatabaseFiles.copyPages(successor.getDatabase(), previousFile);
@@ -231,6 +304,10 @@ class LocalTableSalvageTest {
               "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size WHERE name = ?",
               treeName);
     }
+    overwritePage(offset);
+  }
+
+  private void overwritePage(long offset) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(previousFile.toFile(), "rw")) {
       file.seek(offset);
       file.write(new byte[64]);

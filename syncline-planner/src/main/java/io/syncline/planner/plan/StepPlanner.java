@@ -29,9 +29,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the steps that take a site from one schema to the next, by comparing the two. However a
@@ -101,15 +103,23 @@ public final class StepPlanner {
         }
         addTransformTriggers(table.table().getId(), transformTriggers);
       }
-      createObjects(object -> !object.isTrigger(), rules);
-      restoreTriggers(redirectedTriggers);
       List<MigrationScript.Entry> entries = localStatements.getTrailingEntries();
+      createObjects(
+          object -> !object.isTrigger() && findNameRelease(object, entries) == null, rules);
+      restoreTriggers(redirectedTriggers);
+      Consumer<MigrationScript.Entry> runner =
+          entry -> {
+            runLocalStatement(entry);
+            if (entry.getKind().isDefinition()) {
+              createObjects(object -> entry.equals(findNameRelease(object, entries)), rules);
+            }
+          };
       int residualIndex = localStatements.getResidualIndex().orElse(entries.size());
-      entries.subList(0, residualIndex).forEach(this::runLocalStatement);
+      entries.subList(0, residualIndex).forEach(runner);
       if (localStatements.getResidualIndex().isPresent()) {
         planResidualEdits(localStatements.getTransformTriggers().listResidualTriggers());
       }
-      entries.subList(residualIndex, entries.size()).forEach(this::runLocalStatement);
+      entries.subList(residualIndex, entries.size()).forEach(runner);
       createObjects(SchemaObject::isTrigger, rules);
       rules.checkSchema();
     } catch (StorageException e) {
@@ -120,6 +130,25 @@ public final class StepPlanner {
     return steps;
   }
 
+  /**
+   * Returns the last of {@code entries} that drops or renames a local table with the name of {@code
+   * object}.
+   */
+  private static MigrationScript.@Nullable Entry findNameRelease(
+      SchemaObject object, List<MigrationScript.Entry> entries) {
+    return entries.stream()
+        .filter(
+            entry ->
+                entry.getKind() == StatementKind.DROP_TABLE
+                    || entry.getKind() == StatementKind.ALTER_TABLE)
+        .filter(
+            entry ->
+                (object.isView() || object.isIndex())
+                    && SqlText.isSameName(entry.parsed().getObjectName(), object.name()))
+        .reduce((first, second) -> second)
+        .orElse(null);
+  }
+
   /** Drops and returns the kept triggers that the renames must not rewrite. */
   private List<SchemaObject> dropRedirectedTriggers(ReusedNames names) {
     List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
@@ -127,6 +156,7 @@ public final class StepPlanner {
         objects.stream()
             .filter(
                 object -> keptKeys.contains(object.getKey()) && names.mustKeepText(object, objects))
+            .map(trigger -> names.applyOtherRenames(database, trigger))
             .toList();
     triggers.forEach(trigger -> executeStep(trigger.getDropSql()));
     return triggers;

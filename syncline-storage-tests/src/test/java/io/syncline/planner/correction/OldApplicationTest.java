@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.migration.OldApplication;
@@ -294,8 +295,12 @@ class OldApplicationTest {
           "REPLACE INTO job VALUES (1, 'done', 'a'); INSERT INTO job(code) VALUES ('c')");
       assertThatThrownBy(() -> client.executeScript("REPLACE INTO job VALUES (3, 'done', 'a')"))
           .hasMessageContaining("FOREIGN KEY");
-      client.executeScript(
-          "INSERT OR IGNORE INTO job VALUES (2, 'done', 'b'); DELETE FROM job WHERE id = 2");
+      assertThatThrownBy(
+              () ->
+                  client.executeScript(
+                      "INSERT OR IGNORE INTO job VALUES (2, 'done', 'b'); DELETE FROM job WHERE id = 2"))
+          .hasMessageContaining("upgrade the application");
+      client.executeScript("DELETE FROM signature WHERE id = 2; DELETE FROM job WHERE id = 2");
     }
     laptop.sealEdits();
     fleet.syncAll();
@@ -303,6 +308,61 @@ class OldApplicationTest {
     assertThat(laptop.getSchema().findDrift()).isEmpty();
     fleet.assertRows("SELECT id, job_id FROM signature WHERE job_id NOTNULL", "1|1");
     fleet.assertRows("SELECT id, state FROM job WHERE id < 9", "1|'done'");
+  }
+
+  /** Release 0.4.0 could publish such keys as compatible. Signature 3 has no job. */
+  @ParameterizedTest
+  @CsvSource({
+    "CASCADE, NO ACTION",
+    "CASCADE, SET NULL",
+    "SET NULL, CASCADE",
+    "SET DEFAULT, CASCADE",
+    "NO ACTION, SET DEFAULT",
+    "RESTRICT, SET NULL"
+  })
+  void deleteAndKeyChangeRunNoDestructiveAddedAction(String deleteAction, String updateAction) {
+    laptop.getSchema().clearPin();
+    fleet.publishMigration(
+        Text.format(
+            "CREATE TABLE signature(id INTEGER PRIMARY KEY, job_id DEFAULT 2 REFERENCES job ON DELETE %s ON UPDATE %s)",
+            deleteAction, updateAction));
+    fleet.syncAll();
+    laptop
+        .getDatabase()
+        .executeScript(
+            "PRAGMA foreign_keys = OFF; INSERT INTO job VALUES (1, 'new', 'a'), (2, 'new', 'b'); INSERT INTO signature VALUES (1, 1), (3, 3)");
+    OldApplication application = new OldApplication(laptop.getDatabase());
+    application.setVersion(1, laptop.getSchema().getCatalog());
+    String query = "SELECT job_id FROM signature WHERE id = 1";
+    try (Database client =
+        Database.open(laptop.getDatabase().getFile(), laptop.getSchema().getClock())) {
+      client.executeScript("PRAGMA foreign_keys = ON");
+      for (String sql :
+          List.of(
+              "DELETE FROM job WHERE id = 1",
+              "UPDATE OR REPLACE job SET code = 'a' WHERE id = 2")) {
+        assertThatThrownBy(() -> client.executeScript(sql))
+            .as(sql)
+            .isInstanceOf(StorageException.class);
+      }
+      if (updateAction.equals("CASCADE")) {
+        client.executeScript(
+            "UPDATE job SET id = 5 WHERE id = 1; UPDATE job SET id = 1 WHERE id = 5");
+      } else {
+        assertThatThrownBy(() -> client.executeScript("UPDATE job SET id = 5 WHERE id = 1"))
+            .isInstanceOf(StorageException.class);
+      }
+      client.executeScript("UPDATE job SET state = 'done'; DELETE FROM signature WHERE id = 3");
+      assertThat(client.queryLong(query)).isOne();
+
+      application.setVersion(2, laptop.getSchema().getCatalog());
+      client.executeScript(
+          updateAction.startsWith("SET")
+              ? "UPDATE job SET id = 5 WHERE id = 1"
+              : "DELETE FROM job WHERE id = 1");
+      assertThat(client.queryLong(query)).isNotEqualTo(1);
+    }
+    assertThat(laptop.getSchema().findDrift()).isEmpty();
   }
 
   @Test

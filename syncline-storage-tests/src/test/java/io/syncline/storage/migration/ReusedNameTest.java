@@ -102,6 +102,47 @@ class ReusedNameTest {
     }
   }
 
+  static Stream<Arguments> listMigrationsThatAlsoRenameTitle() {
+    String renameSql = "; ALTER TABLE job RENAME title TO \"job name\"";
+    return Stream.of(
+            RENAME_SQL + renameSql,
+            READD_SQL + renameSql,
+            MOVE_SQL + renameSql,
+            "ALTER TABLE job RENAME notes TO legacy; ALTER TABLE job RENAME title TO notes")
+        .flatMap(
+            sql ->
+                sql.startsWith(MOVE_SQL)
+                    ? Stream.of(Arguments.of(sql, true), Arguments.of(sql, false))
+                    : Stream.of(Arguments.of(sql, false)));
+  }
+
+  /** The local table has a column of the renamed one's name, which must stay. */
+  @ParameterizedTest
+  @MethodSource("listMigrationsThatAlsoRenameTitle")
+  void triggerThatKeepsReusedNameFollowsOtherRenames(String sql, boolean isPublished) {
+    String localSql =
+        "CREATE TABLE local_filter(title); INSERT INTO local_filter VALUES ('hidden');"
+            + INDEX_SQL.replace(
+                "INSERT ON job",
+                "INSERT ON job WHEN new.title NOT IN (SELECT title FROM local_filter)");
+    if (isPublished) {
+      fleet.migrate(localSql);
+    } else {
+      laptop.executeScript(localSql);
+    }
+    fleet.migrate(sql);
+    fleet.syncAll();
+    int columnCount = (int) laptop.queryLong("SELECT count(*) FROM pragma_table_info('job')");
+    fleet.editRows(
+        fleet.headquarters, "INSERT INTO job SELECT 2" + ", 'valve'".repeat(columnCount - 1));
+    fleet.syncAll();
+
+    assertThat(listReportedNames()).isEmpty();
+    assertThat(laptop.queryLong("SELECT rowid FROM local_search('valve')")).isEqualTo(2);
+    laptop.executeScript(
+        "INSERT INTO local_search(local_search, rank) VALUES ('integrity-check', 1)");
+  }
+
   @Test
   void keepsOwnViewAndReportsOwnTriggerOfRebuild() {
     createMirror();

@@ -1,6 +1,8 @@
 package io.syncline.storage.capture;
 
+import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
+import static io.syncline.core.sql.SqlText.quoteString;
 
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
@@ -14,10 +16,13 @@ import java.util.stream.Collectors;
 /**
  * Keeps an old application's REPLACE from running the ON DELETE action of an {@link
  * AddedForeignKey}, which a compatible migration of release 0.4.0 can have. The children then refer
- * to the new row, or the statement fails on the foreign key if that row has another key.
+ * to the new row, or the statement fails on the foreign key if that row has another key. A DELETE
+ * or UPDATE of the parent fails if it would run such an action, or ON UPDATE SET NULL or SET
+ * DEFAULT.
  *
  * <p>A state table lists each parent table whose latest write is an unfinished INSERT, with the
- * time, which is constant within a statement.
+ * time, which is constant within a statement. Its negative ids are a stack of the unfinished
+ * DELETEs and UPDATEs of parents.
  */
 public final class ReplaceActionGuards {
   private static final String STATE_TABLE = Capture.NAME_PREFIX + "replacing";
@@ -38,8 +43,7 @@ public final class ReplaceActionGuards {
       return;
     }
     for (AddedForeignKey key : AddedForeignKey.listDestructive(database, catalog, version)) {
-      if (key.action().startsWith("ON DELETE")
-          && SchemaObject.find(database, "table", key.parent().getName()).isPresent()) {
+      if (SchemaObject.find(database, "table", key.parent().getName()).isPresent()) {
         addParentTriggers(database, key.parent());
         addChildTrigger(
             database,
@@ -68,22 +72,40 @@ public final class ReplaceActionGuards {
     addTrigger(database, parent, "end", "AFTER INSERT", "1", clear);
     addTrigger(database, parent, "update", "BEFORE UPDATE", "1", clear);
     addTrigger(database, parent, "delete", "BEFORE DELETE", "1", clearUnlessReplacing);
+    String push =
+        Text.format(
+            "DELETE FROM %1$s WHERE id < 0 AND time <> julianday(); INSERT INTO %1$s SELECT coalesce(min(id), 0) - 1, julianday() FROM %1$s WHERE id < 0",
+            STATE_TABLE);
+    String pop =
+        Text.format(
+            "DELETE FROM %1$s WHERE id = (SELECT min(id) FROM %1$s WHERE id < 0)", STATE_TABLE);
+    for (String event : List.of("DELETE", "UPDATE")) {
+      addTrigger(database, parent, "start_" + foldCase(event), "BEFORE " + event, "1", push);
+      addTrigger(database, parent, "end_" + foldCase(event), "AFTER " + event, "1", pop);
+    }
   }
 
   private static void addChildTrigger(Database database, AddedForeignKey key, String isPinned) {
     List<List<String>> columnNames =
         database.queryList(
             """
-            SELECT "from", coalesce("to", (SELECT name FROM pragma_table_info("table") WHERE pk = seq + 1))
-            FROM pragma_foreign_key_list(?) WHERE id = ?""",
-            row -> List.of(quoteIdentifier(row.getString(0)), quoteIdentifier(row.getString(1))),
+            SELECT "from", coalesce("to", (SELECT name FROM pragma_table_info("table") WHERE pk = seq + 1)),
+              coalesce((SELECT dflt_value FROM pragma_table_info(?1) WHERE name = "from"), 'NULL')
+            FROM pragma_foreign_key_list(?1) WHERE id = ?2""",
+            row ->
+                List.of(
+                    quoteIdentifier(row.getString(0)),
+                    quoteIdentifier(row.getString(1)),
+                    row.getString(2)),
             key.child().getName(),
             key.id());
-    String condition =
+    String isReplacing =
         Text.format(
-            "EXISTS(SELECT 1 FROM %s WHERE id = %d AND time = julianday()) AND %s AND %s AND NOT EXISTS(SELECT 1 FROM %s AS parent WHERE %s)",
-            STATE_TABLE,
-            key.parent().getId(),
+            "EXISTS(SELECT 1 FROM %s WHERE id = %d AND time = julianday())",
+            STATE_TABLE, key.parent().getId());
+    String hasLostParent =
+        Text.format(
+            "%s AND %s AND NOT EXISTS(SELECT 1 FROM %s AS parent WHERE %s)",
             isPinned,
             columnNames.stream()
                 .map(names -> "OLD." + names.get(0) + " NOTNULL")
@@ -92,11 +114,47 @@ public final class ReplaceActionGuards {
             columnNames.stream()
                 .map(names -> "parent." + names.get(1) + " = +OLD." + names.get(0))
                 .collect(Collectors.joining(" AND ")));
-    String event =
-        key.action().endsWith("CASCADE")
-            ? "BEFORE DELETE"
-            : "BEFORE UPDATE OF " + columnNames.get(0).get(0);
-    addTrigger(database, key.child(), "key_" + key.id(), event, condition, "SELECT RAISE(IGNORE)");
+    String purpose = "key_" + key.id();
+    String updateEvent = "BEFORE UPDATE OF " + columnNames.get(0).get(0);
+    boolean isCascade = key.action().equals("ON DELETE CASCADE");
+    if (key.action().startsWith("ON DELETE")) {
+      addTrigger(
+          database,
+          key.child(),
+          purpose,
+          isCascade ? "BEFORE DELETE" : updateEvent,
+          isReplacing + " AND " + hasLostParent,
+          "SELECT RAISE(IGNORE)");
+    }
+    String isAction =
+        Text.format(
+            "EXISTS(SELECT 1 FROM %s WHERE id < 0 AND time = julianday()) AND NOT %s AND %s",
+            STATE_TABLE, isReplacing, hasLostParent);
+    String refusal =
+        Text.format(
+            "SELECT RAISE(ABORT, %s)",
+            quoteString(
+                Text.format(
+                    "FOREIGN KEY constraint failed: its action would change rows of %s through a key that the pinned application does not know; delete or change those rows first, or upgrade the application to schema version %d",
+                    key.child().getName(), key.addedVersion())));
+    if (isCascade) {
+      addTrigger(database, key.child(), purpose + "_delete", "BEFORE DELETE", isAction, refusal);
+    }
+    // ON UPDATE CASCADE assigns another value, and destroys nothing.
+    String isReset =
+        columnNames.stream()
+            .map(
+                names ->
+                    Text.format(
+                        "(NEW.%1$s ISNULL OR NEW.%1$s IS (%2$s))", names.get(0), names.get(2)))
+            .collect(Collectors.joining(" AND "));
+    addTrigger(
+        database,
+        key.child(),
+        purpose + "_update",
+        updateEvent,
+        isAction + " AND " + isReset,
+        refusal);
   }
 
   private static void addTrigger(

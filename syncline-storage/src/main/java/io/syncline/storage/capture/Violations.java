@@ -17,8 +17,7 @@ import io.syncline.pages.sqlite.Statement;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.inspect.Violation;
 import io.syncline.storage.inspect.Violation.Kind;
-import io.syncline.storage.schema.ReferenceRules;
-import io.syncline.storage.schema.TableInfo;
+import io.syncline.storage.schema.ApplicationStubs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -246,13 +245,21 @@ public final class Violations {
   }
 
   private long countRows(Query query) {
+    long[] rowCount = {0};
     try {
-      return database.queryLong("SELECT count(*) " + query.clauses);
+      scanTables(
+          query, reader -> rowCount[0] = reader.queryLong("SELECT count(*) " + query.clauses));
     } catch (StorageException e) {
-      long[] rowCount = {0};
       checkEachRow(query, e, violation -> rowCount[0]++);
-      return rowCount[0];
     }
+    return rowCount[0];
+  }
+
+  /**
+   * The key of a local WITHOUT ROWID table can need the application's collation, even for a scan.
+   */
+  private void scanTables(Query query, Consumer<Database> scan) {
+    ApplicationStubs.scanTables(database, List.of(query.tableName, query.parentTableName), scan);
   }
 
   /** Evaluates a CHECK that has raised {@code failure} row by row. A failing row violates it. */
@@ -298,10 +305,12 @@ public final class Violations {
       order = String.join(",", query.values) + "," + order;
     }
     columns.addAll(query.values);
-    database.forEachRow(
-        Text.format("SELECT %s %s ORDER BY %s LIMIT ?", String.join(",", columns), clauses, order),
-        row -> consumer.accept(readViolation(query, row)),
-        maxCount);
+    String sql =
+        Text.format("SELECT %s %s ORDER BY %s LIMIT ?", String.join(",", columns), clauses, order);
+    scanTables(
+        query,
+        reader ->
+            reader.forEachRow(sql, row -> consumer.accept(readViolation(query, row)), maxCount));
   }
 
   List<Query> createReplicatedQueries() {
@@ -346,12 +355,6 @@ public final class Violations {
             row -> row.getString(0))
         .stream()
         .filter(name -> catalog.findLiveTable(name).isEmpty())
-        // Such a collation in the key of a WITHOUT ROWID table prevents even a scan.
-        .filter(
-            name ->
-                ReferenceRules.findCompileError(
-                        database, "SELECT 1 FROM " + TableInfo.formatTableScan(database, name))
-                    .isEmpty())
         .toList();
   }
 

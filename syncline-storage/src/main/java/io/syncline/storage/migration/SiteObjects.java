@@ -24,7 +24,9 @@ import io.syncline.storage.schema.TableInfo;
 import io.syncline.storage.schema.TextKeyProbe;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -105,15 +107,25 @@ final class SiteObjects {
       List<SchemaObject> ownObjects =
           listOwnObjects().stream().filter(object -> !object.isTable()).toList();
       List<SchemaObject> redirectedObjects = listRedirectedObjects(ownObjects, migrations);
+      Map<SchemaObject, SchemaObject> nextDefinitions = new HashMap<>();
       for (SchemaObject object : ownObjects) {
-        if (!tryYieldName(object, definitions)) {
-          preservedObjects.add(object);
-        }
         if (blamedObjects.contains(object) || redirectedObjects.contains(object)) {
+          nextDefinitions.put(
+              object,
+              ReusedNames.ofMigration(previous, migrations.get(0))
+                  .applyOtherRenames(database, object));
+        }
+      }
+      for (SchemaObject object : ownObjects) {
+        SchemaObject nextDefinition = nextDefinitions.getOrDefault(object, object);
+        if (!tryYieldName(object, definitions)) {
+          preservedObjects.add(nextDefinition);
+        }
+        if (nextDefinitions.containsKey(object)) {
           object.drop(database);
           if (object.isTrigger()
               && (redirectedObjects.contains(object) || usesReplacedColumn(object, migrations))) {
-            staleTriggers.add(object);
+            staleTriggers.add(nextDefinition);
           }
         }
       }

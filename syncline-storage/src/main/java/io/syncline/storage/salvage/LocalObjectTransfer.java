@@ -2,6 +2,7 @@ package io.syncline.storage.salvage;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
@@ -9,10 +10,13 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.schema.ApplicationStubs;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.schema.TableInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Carries the local and unreplicated objects, their rows, and the rowids of replicated rows over to
@@ -38,7 +42,7 @@ final class LocalObjectTransfer {
     boolean hasSameSchema =
         copy.replica().getSchema().getVersion() == target.getSchema().getVersion();
     List<Table> incompleteTables =
-        new LocalTriggerReplay(copy, database).replayChanges(hasSameSchema);
+        new ArrayList<>(new LocalTriggerReplay(copy, database).replayChanges(hasSameSchema));
     List<SchemaObject> objects =
         SchemaObject.readApplicationObjects(copy.getDatabase()).stream()
             .filter(this::isUnreplicated)
@@ -53,15 +57,35 @@ final class LocalObjectTransfer {
           }
           // Unless a definition is unreadable, the site has dropped the local objects that it
           // lacks.
-          if (hasSameSchema && !copy.isAnyDamaged(ReadableCopy.SCHEMA_TABLE)) {
-            triggers = triggers.stream().filter(trigger -> !trigger.isLocal()).toList();
-            dropOtherLocalObjects(keys);
-          }
+          Predicate<SchemaObject> isDropped =
+              object ->
+                  object.isLocal()
+                      && !keys.contains(object.getKey())
+                      && !copy.isAnyDamaged(ReadableCopy.SCHEMA_TABLE)
+                      && (hasSameSchema || isPublishedBeforeCopy(object));
+          dropLocalObjects(isDropped);
           objects.forEach(object -> runStep(describeObject(object), () -> copyObject(object)));
           // The newest trigger fires first, and capture must precede the local ones.
-          SchemaRows.declareObjects(
-              database,
-              triggers.stream().filter(trigger -> !keys.contains(trigger.getKey())).toList());
+          List<SchemaObject> otherTriggers =
+              triggers.stream()
+                  .filter(
+                      trigger ->
+                          !keys.contains(trigger.getKey())
+                              && !isDropped.test(trigger)
+                              && hasTable(trigger))
+                  .toList();
+          SchemaRows.declareObjects(database, otherTriggers);
+          // The copy's local tables lack the effects of these.
+          otherTriggers.stream()
+              .filter(SchemaObject::isLocal)
+              .flatMap(
+                  trigger ->
+                      target.getSchema().getCatalog().findLiveTable(trigger.tableName()).stream())
+              .filter(
+                  table ->
+                      incompleteTables.stream()
+                          .noneMatch(other -> other.getName().equals(table.getName())))
+              .forEachOrdered(incompleteTables::add);
           ReadableCopy.copyHeaderFields(copy.getDatabase(), database, "application_id");
           if (hasSameSchema) {
             ReadableCopy.copyHeaderFields(copy.getDatabase(), database, "user_version");
@@ -77,14 +101,33 @@ final class LocalObjectTransfer {
     }
   }
 
-  /** Drops the target's local objects without one of {@code keys}, except shadow tables. */
-  private void dropOtherLocalObjects(Set<String> keys) {
+  /** Returns whether the copy's version publishes {@code object}, and no later one defines it. */
+  private boolean isPublishedBeforeCopy(SchemaObject object) {
+    return copy.replica().getSchema().getCatalog().hasLocalObject(object.name())
+        && target.getSchema().getMigrations().stream()
+            .limit(target.getSchema().getVersion())
+            .skip(copy.replica().getSchema().getVersion())
+            .flatMap(migration -> migration.getStatements().stream())
+            .map(SqlStatement::parse)
+            .noneMatch(
+                statement ->
+                    statement.getKind().isDefinition()
+                        && SqlText.isSameName(statement.getObjectName(), object.name()));
+  }
+
+  private boolean hasTable(SchemaObject trigger) {
+    return Stream.of("table", "view")
+        .anyMatch(type -> SchemaObject.find(database, type, trigger.tableName()).isPresent());
+  }
+
+  /** Drops the target's objects that satisfy {@code filter}, except shadow tables. */
+  private void dropLocalObjects(Predicate<SchemaObject> filter) {
     List<String> shadowNames =
         database.queryList(
             "SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'shadow'",
             row -> row.getString(0));
     SchemaObject.readApplicationObjects(database).stream()
-        .filter(object -> object.isLocal() && !keys.contains(object.getKey()))
+        .filter(filter)
         .filter(object -> !shadowNames.contains(object.name()))
         .forEach(
             object -> runStep("the removal of " + object.getKey(), () -> object.drop(database)));

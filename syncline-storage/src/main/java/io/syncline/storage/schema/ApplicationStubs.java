@@ -50,12 +50,18 @@ public final class ApplicationStubs {
    * the table needs stubs, with which {@code database} would write entries out of order.
    */
   public static void scanTable(Database database, String tableName, Consumer<Database> scan) {
-    if (listKeyCollations(database, tableName).isEmpty()) {
+    scanTables(database, List.of(tableName), scan);
+  }
+
+  /** Like {@link #scanTable}, for a query on several tables. */
+  public static void scanTables(
+      Database database, List<String> tableNames, Consumer<Database> scan) {
+    if (tableNames.stream().allMatch(name -> listKeyCollations(database, name).isEmpty())) {
       scan.accept(database);
       return;
     }
     try (Database reader = Database.openReadOnly(database.getFile())) {
-      registerCollations(reader, tableName);
+      tableNames.forEach(name -> registerCollations(reader, name));
       scan.accept(reader);
     }
   }

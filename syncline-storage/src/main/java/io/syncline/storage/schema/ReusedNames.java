@@ -1,6 +1,7 @@
 package io.syncline.storage.schema;
 
 import static io.syncline.core.sql.SqlText.isSameName;
+import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.MigrationStep;
@@ -9,9 +10,17 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.StatementKind;
+import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.sql.TokenEditor;
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.StorageException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * full-text index, which reads its content by name.
  */
 public final class ReusedNames {
-  /** A reused name of a column, or of the table if {@code columnName} is null. */
+  /** A name of a column, or of the table if {@code columnName} is null. */
   private record Name(String tableName, @Nullable String columnName) {
     boolean isUsedBy(SchemaObject object) {
       return object.containsName(tableName)
@@ -46,6 +55,10 @@ public final class ReusedNames {
   private static final String INFERRED_MARKER = " /* inferred */";
 
   private final List<Name> names = new ArrayList<>();
+
+  /** The next name of each renamed column and table. A table follows its columns. */
+  private final Map<Name, String> newNames = new LinkedHashMap<>();
+
   private final List<SqlStatement> statements;
 
   /**
@@ -69,9 +82,21 @@ public final class ReusedNames {
         names.add(new Name(table.getName(), null));
       }
       for (Column column : table.getLiveColumns()) {
-        if (isReused(column, successor) && isRenamed.test(table, column)) {
-          names.add(new Name(table.getName(), column.name()));
+        List<Column> holders = listHolders(column, successor);
+        if (holders.isEmpty()
+            || holders.stream().anyMatch(holder -> isSameName(holder.name(), column.name()))
+            || !isRenamed.test(table, column)) {
+          continue;
         }
+        Name name = new Name(table.getName(), column.name());
+        newNames.put(name, holders.get(0).name());
+        if (successor.getLiveColumns().stream()
+            .anyMatch(other -> isSameName(other.name(), column.name()))) {
+          names.add(name);
+        }
+      }
+      if (!isSameName(successor.getName(), table.getName())) {
+        newNames.put(new Name(table.getName(), null), successor.getName());
       }
     }
   }
@@ -106,20 +131,15 @@ public final class ReusedNames {
   }
 
   /** A converted column has a new id, and a derivation whose source is the old one. */
-  private static boolean isReused(Column column, Table successor) {
-    List<Column> holders =
-        successor.getLiveColumns().stream()
-            .filter(
-                other ->
-                    other.id() == column.id()
-                        || (successor.getColumn(column.id()).isDropped()
-                            && other.getSources().stream()
-                                .anyMatch(source -> source.columnId() == column.id())))
-            .toList();
-    return !holders.isEmpty()
-        && holders.stream().noneMatch(holder -> isSameName(holder.name(), column.name()))
-        && successor.getLiveColumns().stream()
-            .anyMatch(other -> isSameName(other.name(), column.name()));
+  private static List<Column> listHolders(Column column, Table successor) {
+    return successor.getLiveColumns().stream()
+        .filter(
+            other ->
+                other.id() == column.id()
+                    || (successor.getColumn(column.id()).isDropped()
+                        && other.getSources().stream()
+                            .anyMatch(source -> source.columnId() == column.id())))
+        .toList();
   }
 
   public boolean isEmpty() {
@@ -128,9 +148,71 @@ public final class ReusedNames {
 
   /** Returns whether {@code object}, which is one of {@code objects}, must not follow a rename. */
   public boolean mustKeepText(SchemaObject object, List<SchemaObject> objects) {
-    return names.stream()
-        .filter(name -> name.isUsedBy(object))
-        .anyMatch(name -> isInferred(name) || !listWrittenIndexes(object, objects).isEmpty());
+    return names.stream().anyMatch(name -> mustKeepName(name, object, objects));
+  }
+
+  private boolean mustKeepName(Name name, SchemaObject object, List<SchemaObject> objects) {
+    return names.contains(name)
+        && name.isUsedBy(object)
+        && (isInferred(name) || !listWrittenIndexes(object, objects).isEmpty());
+  }
+
+  /**
+   * Returns the definition that {@code object} needs if it is absent while the renames run: it
+   * follows each of them, except for the names that it must keep. SQLite resolves the names, in a
+   * savepoint of {@code database}, which must have the object and the previous version.
+   */
+  public SchemaObject applyOtherRenames(Database database, SchemaObject object) {
+    List<SchemaObject> objects = SchemaObject.readApplicationObjects(database);
+    Map<String, String> newNamesByPlaceholder = new HashMap<>();
+    List<String> steps = new ArrayList<>();
+    newNames.forEach(
+        (name, newName) -> {
+          if (object.containsName(name.columnName() == null ? name.tableName() : name.columnName())
+              && !mustKeepName(name, object, objects)
+              && !mustKeepName(new Name(name.tableName(), null), object, objects)) {
+            String placeholder = "_syncline_renamed_" + steps.size();
+            newNamesByPlaceholder.put(placeholder, newName);
+            steps.add(
+                Text.format(
+                    "ALTER TABLE %s RENAME %s TO %s",
+                    quoteIdentifier(name.tableName()),
+                    name.columnName() == null ? "" : "COLUMN " + quoteIdentifier(name.columnName()),
+                    placeholder));
+          }
+        });
+    if (steps.isEmpty()) {
+      return object;
+    }
+    List<SchemaObject> results = new ArrayList<>();
+    try {
+      database.runAndRollBack(
+          () -> {
+            steps.forEach(database::executeScript);
+            SchemaObject.find(database, object.type(), object.name()).ifPresent(results::add);
+          });
+    } catch (StorageException e) {
+      if (!e.isStatementError()) {
+        throw e;
+      }
+    }
+    if (results.isEmpty()) {
+      return object; // An object of the schema does not compile.
+    }
+    SchemaObject renamed = results.get(0);
+    SqlStatement statement = renamed.parseSql();
+    TokenEditor editor = new TokenEditor(statement);
+    for (Token token : statement.getTokens()) {
+      String newName = newNamesByPlaceholder.get(token.getName());
+      if (newName != null) {
+        editor.replaceToken(token, quoteIdentifier(newName));
+      }
+    }
+    return new SchemaObject(
+        object.type(),
+        object.name(),
+        newNamesByPlaceholder.getOrDefault(renamed.tableName(), renamed.tableName()),
+        editor.getSql());
   }
 
   /** Returns the external-content indexes of its own table that {@code trigger} writes. */
