@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, run_scenario
+from fleet import Fleet, run_scenario, wait_until
 from support.migrations import hold_migrate_prompt
 
 # Assigned keys pass 2^48 after a few thousand separate inserts. The adopted row stands for that history.
@@ -35,7 +35,12 @@ def insert_during_migrate(fleet: Fleet, is_control: bool) -> None:
     with hold_migrate_prompt(fleet, MIGRATION):
         if not is_control:
             insert_application_row(fleet)
-    fleet.sync_all()
+
+    def has_migrated() -> bool:
+        fleet.sync_all()
+        return fleet.get_status("a")["schema_version"] == fleet.schema_version
+
+    wait_until(has_migrated, "the laptop, which shows the late row, receives its correction")
     fleet.check_all_devices(QUERY, [("customer order",)])
     fleet.check_all_devices("SELECT count(*) FROM job WHERE title LIKE 'inspect%'", [(1000,)])
 
