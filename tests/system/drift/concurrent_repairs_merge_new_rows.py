@@ -9,6 +9,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, run_scenario
+from support.recovery import run_repair
 from support.sync_processes import JOB_SQL
 
 REBUILD_SQL = """
@@ -26,7 +27,7 @@ def repair_before_sync(fleet: Fleet, is_control: bool) -> None:
     for site in fleet.devices:
         is_rebuilt = site == "ana" or not is_control
         fleet.execute_sql(site, REBUILD_SQL * is_rebuilt + f"INSERT INTO job(state) VALUES ('{site}')")
-        if is_rebuilt and fleet.run_command("repair", site, expected_code=None).returncode != 0:
+        if is_rebuilt and run_repair(fleet, site, "another site has inserted a row with the same key").returncode != 0:
             return
     fleet.sync_all()
     fleet.check_all_devices("SELECT state FROM job WHERE id > 2 ORDER BY 1", [("ana",), ("ben",)])

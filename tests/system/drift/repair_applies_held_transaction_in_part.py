@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_true, run_scenario
+from support.recovery import run_repair
 
 SCHEMA_SQL = """
 CREATE TABLE job(id INTEGER PRIMARY KEY, total INTEGER);
@@ -29,7 +30,7 @@ def repair_pinned_laptop(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_all()
 
     fleet.execute_sql("ana", "ALTER TABLE job ADD extra TEXT" if is_control else "DROP TABLE job")
-    if fleet.run_command("repair", "ana", expected_code=None).returncode != 0:
+    if run_repair(fleet, "ana", "this site's pin can hold back").returncode != 0:
         return  # A refusal applies nothing.
     fleet.sync_all()
 

@@ -11,6 +11,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import HEADQUARTERS, Fleet, check_equal, run_scenario
+from support.recovery import run_repair
 
 SCHEMA_SQL = """
 CREATE TABLE job(id INTEGER PRIMARY KEY, price INTEGER);
@@ -40,7 +41,7 @@ def repair_before_migration(fleet: Fleet, is_control: bool) -> None:
     fleet.publish_migration(f"UPDATE job SET price = price + {amount_sql}")
 
     fleet.run_command("sync", "ana", expected_code=1)
-    repair_result = fleet.run_command("repair", "ana", expected_code=None)
+    repair_result = run_repair(fleet, "ana", "a later migration drops or replaces")
     if repair_result.returncode != 0:
         return  # The operator is asked to decide.
     fleet.sync_all()

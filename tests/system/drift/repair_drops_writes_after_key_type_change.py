@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
+from support.recovery import run_repair
 
 SCHEMA_SQL = "CREATE TABLE job(id TEXT NOT NULL PRIMARY KEY, state TEXT); INSERT INTO job VALUES ('job-a', 'new');"
 REBUILD_SQL = """
@@ -29,7 +30,7 @@ def write_after_rebuild(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("ana", "UPDATE job SET state = 'done'; INSERT INTO job VALUES ('job-b', 'new')")
 
     fleet.run_command("sync", "ana", expected_code=1)
-    repair_result = fleet.run_command("repair", "ana", expected_code=None)
+    repair_result = run_repair(fleet, "ana", "a change of the key's type")
     if repair_result.returncode != 0:
         return  # The operator is asked to decide.
     fleet.sync_all()

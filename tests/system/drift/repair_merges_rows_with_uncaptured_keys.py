@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
+from support.recovery import run_repair
 
 SCHEMA_SQL = """
 CREATE TABLE job(id INTEGER PRIMARY KEY, customer TEXT);
@@ -42,7 +43,7 @@ def insert_jobs_without_capture(fleet: Fleet, is_control: bool) -> None:
 
     for site in fleet.devices:
         fleet.run_command("sync", site, expected_code=None)
-        repair_result = fleet.run_command("repair", site, expected_code=None)
+        repair_result = run_repair(fleet, site, "another site has inserted a row with the same key")
         if repair_result.returncode != 0:
             return  # The operator is asked to decide.
         fleet.sync_device(site)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
+from support.recovery import run_repair
 
 COLUMNS_SQL = "(id TEXT PRIMARY KEY NOT NULL, start_hour INTEGER, end_hour INTEGER, CHECK (start_hour < end_hour))"
 
@@ -26,7 +27,7 @@ def update_rebuilt_table(fleet: Fleet, is_control: bool) -> None:
         PRAGMA legacy_alter_table = ON; DROP TABLE visit; ALTER TABLE new_visit RENAME TO visit; COMMIT;
         UPDATE visit SET start_hour = 14, end_hour = 16 WHERE id = 'a'""",
     )
-    result = fleet.run_command("repair", "ana", expected_code=None)
+    result = run_repair(fleet, "ana", "the table can have been copied before")
     for site in "ana", "ben":
         fleet.sync_device(site)
     hours = fleet.query_rows("ben", "SELECT start_hour, end_hour FROM visit WHERE id = 'a'")

@@ -9,7 +9,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, check_open_promise, run_scenario
-from support.recovery import JOB_SQL, REBUILD_SQL
+from support.recovery import JOB_SQL, REBUILD_SQL, run_repair
 
 PRICES_SQL = "SELECT price FROM job WHERE id <= 2 ORDER BY id"
 
@@ -21,7 +21,8 @@ def repair_missed_transaction(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("ana", REBUILD_SQL)
     fleet.execute_sql("ana", f"UPDATE job SET price = iif(id = 1, {5 if is_control else 'NULL'}, 77) WHERE id <= 2")
     written_prices = fleet.query_rows("ana", PRICES_SQL)
-    fleet.run_command("repair", "ana", expected_code=0 if is_control else 1)
+    result = run_repair(fleet, "ana", "the schema change explains the differences too")
+    check_equal(result.returncode, 0 if is_control else 1, "exit code of repair")
     if not is_control:
         kept_prices = fleet.query_rows("ana", PRICES_SQL.replace("job", "local_unverified_job"))
         check_equal(kept_prices, written_prices, "the prices in local_unverified_job")

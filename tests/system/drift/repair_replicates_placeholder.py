@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
+from support.recovery import run_repair
 
 SCHEMA_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, price INTEGER NOT NULL); INSERT INTO job VALUES (1, 10);"
 REBUILD_SQL = """
@@ -30,7 +31,7 @@ def insert_after_rename(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("ana", "INSERT INTO job(id, amount) VALUES (2, 500)")
 
     fleet.run_command("sync", "ana", expected_code=1)
-    repair_result = fleet.run_command("repair", "ana", expected_code=None)
+    repair_result = run_repair(fleet, "ana", "no value of the NOT NULL column")
     if repair_result.returncode != 0:
         return  # The operator is asked to decide.
     fleet.sync_all()

@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario, wait_until
+from support.recovery import run_repair
 
 COLUMNS_SQL = "(id INTEGER PRIMARY KEY, price INTEGER)"
 QUERY = "SELECT * FROM job"
@@ -33,7 +34,7 @@ def rebuild_table_on_depot(fleet: Fleet, is_control: bool) -> None:
         merge_transaction(fleet)
     fleet.execute_sql("north", "PRAGMA legacy_alter_table = ON; DROP TABLE job; ALTER TABLE new_job RENAME TO job")
 
-    repair_result = fleet.run_command("repair", "north", expected_code=None)
+    repair_result = run_repair(fleet, "north", "the table can have been copied before")
     wait_until(lambda: fleet.get_status("north")["pending_edit_count"] == 0, "north sends its edits")
     fleet.sync_all("north")
 

@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
+from support.recovery import run_repair
 
 SCHEMA_SQL = """
 CREATE TABLE job(id INTEGER PRIMARY KEY);
@@ -33,7 +34,7 @@ def delete_before_rebuild(fleet: Fleet, is_control: bool) -> None:
     if is_control:
         fleet.sync_device("a")
     fleet.execute_sql("a", REBUILD_SQL)
-    if fleet.run_command("repair", "a", expected_code=None).returncode == 0:
+    if run_repair(fleet, "a", "either the schema change or a DELETE").returncode == 0:
         check_equal(fleet.query_rows("a", "SELECT * FROM line"), [], "lines after the repair")
 
 

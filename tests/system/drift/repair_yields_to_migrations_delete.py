@@ -11,7 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
 from support.migrations import count_listed_edits, wait_for_corrections
-from support.recovery import drop_capture_triggers
+from support.recovery import drop_capture_triggers, run_repair
 
 SCHEMA_SQL = (
     "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT); INSERT INTO job VALUES (11, 'cancelled'), (12, 'open');"
@@ -26,7 +26,7 @@ def repair_reopened_job(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("ana", "UPDATE job SET state = 'done' WHERE id = 11")
     if not is_control:
         fleet.publish_migration(MIGRATION_SQL)
-    result = fleet.run_command("repair", "ana", expected_code=None)
+    result = run_repair(fleet, "ana", "a statement of a migration has replaced their values")
     if is_control:
         fleet.publish_migration(MIGRATION_SQL)
     fleet.sync_device("ana")

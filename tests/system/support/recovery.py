@@ -4,7 +4,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from fleet import HEADQUARTERS, Fleet, get_class_path, get_skewed_environment
+from fleet import HEADQUARTERS, Fleet, check_true, get_class_path, get_skewed_environment
 
 JOB_SQL = """
 CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, price INTEGER);
@@ -80,6 +80,17 @@ def try_sync_all(fleet: Fleet) -> None:
     """Sync each device twice, whatever the exit codes."""
     for site in fleet.devices * 2:
         fleet.run_command("sync", site, expected_code=None)
+
+
+def run_repair(fleet: Fleet, site: str, expected_reason: str) -> subprocess.CompletedProcess[str]:
+    """Run `repair`, which must succeed, or exit with 1 and print `expected_reason`."""
+    result = fleet.run_command("repair", site, expected_code=None)
+    output = " ".join((result.stdout + result.stderr).split())
+    check_true(
+        result.returncode == 0 or (result.returncode == 1 and expected_reason in output),
+        f"repair has exit_code={result.returncode} without {expected_reason=}: {output}",
+    )
+    return result
 
 
 def run_sql_file(fleet: Fleet, site: str, script_file: Path) -> subprocess.CompletedProcess[str]:
