@@ -8,6 +8,6 @@
 
 **Fix.** The site lists the write as `missed_migration` if such a statement is later than the values that the write replaced. An overwritten difference stays in the view. Correcting the write was rejected, because it can as well follow the migration.
 
-**Cost.** A write that followed the migration can be listed too.
+**Cost.** A write that followed the migration is listed too, so the reason is now [`possibly_missed`](rec55-kept-write-listed-as-missed.md).
 
 **Tests.** `kept_difference_skips_correction.py`.

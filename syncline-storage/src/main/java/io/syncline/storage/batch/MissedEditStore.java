@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -502,16 +503,36 @@ public final class MissedEditStore {
    */
   public void checkRestoredRow(
       Table table, RowState insert, long originalClock, SchemaHistory history) {
+    findLaterStatementVersion(table, originalClock, history)
+        .ifPresent(
+            version -> store.storeMissedEdits(table, insert, version, clock.getEpochMillis()));
+  }
+
+  /**
+   * Lists {@code edit}, which sends a write that capture missed, as {@code possibly_missed} if
+   * residual statements used {@code table} after {@code minClock}. That write has no time, so it
+   * can precede or follow them.
+   */
+  public void checkUncapturedWrite(
+      Table table, RowState edit, long minClock, SchemaHistory history) {
+    findLaterStatementVersion(table, minClock, history)
+        .ifPresent(
+            version ->
+                store.storePossiblyMissedEdits(table, edit, version, clock.getEpochMillis()));
+  }
+
+  private static OptionalInt findLaterStatementVersion(
+      Table table, long originalClock, SchemaHistory history) {
     for (int version = history.getVersion(); version > table.getCreatedVersion(); version--) {
       Migration migration = history.findMigration(version).orElseThrow();
       ResidualEffects effects = migration.getResidualEffects();
       long createdClock = Timestamp.toClock(migration.getHeader().createdAtMillis() + 1);
       if (Math.max(effects.clock(), createdClock) > originalClock
           && effects.tables().stream().anyMatch(use -> use.tableId() == table.getId())) {
-        store.storeMissedEdits(table, insert, version, clock.getEpochMillis());
-        return;
+        return OptionalInt.of(version);
       }
     }
+    return OptionalInt.empty();
   }
 
   /** Lists the writes in {@code row} on whose values the expression of {@code column} fails. */

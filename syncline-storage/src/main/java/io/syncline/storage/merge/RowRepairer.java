@@ -251,7 +251,7 @@ public final class RowRepairer {
                 .mapToLong(cell -> cell == null ? 0 : cell.timestamp().clock())
                 .min()
                 .orElse(0);
-    stores.missed.checkRestoredRow(row.table(), edit, minClock, stores.schema);
+    stores.missed.checkUncapturedWrite(row.table(), edit, minClock, stores.schema);
   }
 
   /**
