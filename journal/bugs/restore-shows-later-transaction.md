@@ -8,6 +8,6 @@
 
 **Fix.** If the backup lacks a deleted batch, the restore merges the site's log. If that lacks it too, the edits are deferred, and a device takes them over after its first pull.
 
-**Cost.** Such a device pushes those edits after the pull. A depot takes them over when it starts, so there they can still show first until it has caught up.
+**Cost.** Such a device pushes those edits after the pull. For depots, see [rec13](rec13-restored-depot-shows-later-transaction.md).
 
 **Tests.** `restore_shows_transactions_out_of_order.py`, with and without the log.

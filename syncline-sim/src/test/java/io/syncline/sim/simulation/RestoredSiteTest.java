@@ -2,10 +2,12 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,34 @@ class RestoredSiteTest extends SimulatedFleetTestBase {
 
     assertThat(queryStrings(depot, "SELECT id FROM job ORDER BY id"))
         .containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void restoredDepotShowsUnsentEditOnlyAfterItsDeletedPredecessor() {
+    SimulatedSite north = fleet.addSite("north", Role.DEPOT);
+    Path backup = directory.resolve("backup");
+    Backup.createBackup(north.findSite().orElseThrow(), backup);
+    insertJob(north, "payment");
+    fleet.skipTime(Duration.ofDays(32));
+    fleet.waitUntil(
+        "north deletes its batch",
+        () -> north.getReplica().getSealedBatches().listBatches(0, 1).isEmpty());
+    fleet.stopSite(north);
+    fleet.stopSite(depot);
+    insertJob(north, "receipt");
+    north.closeReplica();
+    DatabaseFiles.deleteDatabase(north.getDirectory().resolve("log.db"));
+
+    Backup.restoreBackup(north.getDirectory(), backup, north.getHost());
+    fleet.startSite(north);
+    syncDevice(laptop, north); // It confirms the clock, so that the depot seals its edits.
+    fleet.getScheduler().runFor(120_000);
+
+    assertThat(queryStrings(north, "SELECT id FROM job")).doesNotContain("receipt");
+    fleet.startSite(depot);
+    settleFleet();
+    assertThat(queryStrings(depot, "SELECT id FROM job ORDER BY id"))
+        .containsExactly("a", "payment", "receipt");
   }
 
   @Test

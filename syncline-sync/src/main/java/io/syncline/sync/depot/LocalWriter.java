@@ -73,6 +73,25 @@ final class LocalWriter {
             });
   }
 
+  /**
+   * Takes over the edits that a restore has deferred, once the log that the neighbors sent is
+   * merged.
+   */
+  void recordCatchUp() {
+    Session current = session;
+    if (current != null && !current.hasCaughtUp) {
+      current.hasCaughtUp = true;
+      Futures.handleOutcome(
+          services.getApplier().awaitApplied(services.getLog().getHeads().createCopy()),
+          unused -> {
+            if (current.equals(session)) {
+              current.sender.pushDeferredEdits();
+            }
+          },
+          current::onPushFailure);
+    }
+  }
+
   boolean isRunning() {
     return session != null;
   }
@@ -172,6 +191,7 @@ final class LocalWriter {
     final PushReceiver receiver = ingestor.createReceiver(services.getSiteId(), Subscription.ALL);
 
     boolean isClockCheckStored;
+    boolean hasCaughtUp;
 
     Session(ClockStepDetector clockSteps) {
       sender = new PushSender(services, services.getLog().getHeads(), List.of(), clockSteps, this);

@@ -137,6 +137,9 @@ final class Readiness {
     boolean hasNeighborsRecords = gossip.isCaughtUp() || gapRecovery.getProblem() != null;
     if (isCaughtUp && hasNeighborsRecords && clockMonitor.isChecked()) {
       depot.getLocalWriter().start(clockMonitor);
+      if (!gossip.isIsolated()) {
+        depot.getLocalWriter().recordCatchUp();
+      }
     }
     releaseDecidedWaiters();
   }

@@ -31,7 +31,7 @@ final class DeferredEditPoller {
   /**
    * Returns whether it may have sealed a batch. After a failure, the next connection tries again.
    *
-   * @param hasPulled until then, a device's edits wait for its earlier batches
+   * @param hasPulled until then, the edits wait for the site's earlier batches
    */
   boolean transferDueEdits(Replica replica, boolean hasPulled, Runnable clockCheck) {
     try {
@@ -43,11 +43,7 @@ final class DeferredEditPoller {
       List<DeferredEditMarker> dueEdits =
           pendingEdits.stream()
               .filter(edits -> edits.isDue(replica.getSchema()))
-              .filter(
-                  edits ->
-                      hasPulled
-                          || site.getIdentity().role().isDepot()
-                          || !edits.lacksPredecessor(replica))
+              .filter(edits -> hasPulled || !edits.lacksPredecessor(replica))
               .toList();
       pendingEdits.removeAll(dueEdits);
       for (DeferredEditMarker edits : dueEdits) {
