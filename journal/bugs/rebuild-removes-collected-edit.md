@@ -8,6 +8,6 @@
 
 **Fix.** If the snapshot lacks edits that the laptop has collected, the rows are compared as `recover` does. The differences are reported under the revoked depot's name, with the latest time that they can have had.
 
-**Cost.** Such a rebuild scans both files once more. A released edit beats the edits before that time. Nothing is compared if the snapshot has another schema version.
+**Cost.** Such a rebuild scans both files once more. A released edit beats the edits before that time. See also [rec51](rec51-rebuild-across-versions.md).
 
 **Tests.** `rebuild_removes_collected_edit_unlisted.py`, which also releases the edit.

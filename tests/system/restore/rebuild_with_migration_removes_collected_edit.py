@@ -16,7 +16,8 @@ from support.sync_processes import try_sync
 ROW_SQL = "SELECT note FROM job WHERE id = 3"
 
 
-def rebuild_after_migration(fleet: Fleet, is_control: bool) -> None:
+def revoke_depots_of_collected_edit(fleet: Fleet) -> MachineClocks:
+    """Leave the laptop with the only copy of job 3, and add the depot east."""
     clocks = MachineClocks(fleet)
     fleet.start_headquarters(JOB_SCHEMA_SQL)
     fleet.add_depot("north")
@@ -44,6 +45,11 @@ def rebuild_after_migration(fleet: Fleet, is_control: bool) -> None:
     for depot in "north", "south":
         fleet.run_command("revoke", "hq", depot)
     fleet.add_depot("east")
+    return clocks
+
+
+def rebuild_after_migration(fleet: Fleet, is_control: bool) -> None:
+    revoke_depots_of_collected_edit(fleet)
     if not is_control:
         fleet.run_command("pin", "east", 1)
     fleet.publish_migration("ALTER TABLE job ADD price INTEGER;")
@@ -57,4 +63,5 @@ def rebuild_after_migration(fleet: Fleet, is_control: bool) -> None:
     check_true("dispatched" in listed_text, f"job 3 was removed, and no quarantine lists it: {listed_text}")
 
 
-run_scenario(rebuild_after_migration)
+if __name__ == "__main__":
+    run_scenario(rebuild_after_migration)

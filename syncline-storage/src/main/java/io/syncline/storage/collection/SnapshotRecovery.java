@@ -123,7 +123,11 @@ public final class SnapshotRecovery {
     }
   }
 
-  private static boolean lacksCollectedEdits(Database database, Database snapshot) {
+  /**
+   * Returns whether {@code snapshot} has collected the clocks of edits that {@code database} may
+   * lack.
+   */
+  public static boolean lacksCollectedEdits(Database database, Database snapshot) {
     return GarbageCollectionHorizon.readHorizon(snapshot).clock() > 0
         && !HistorySource.readSource(database).coversCut(snapshot);
   }
@@ -184,7 +188,9 @@ public final class SnapshotRecovery {
       return siteRow.isVisible() && isSuperseded(siteRow.insertTime()) && row.deleteTime() == null
           ? row.join(RowState.ofDelete(row.key(), recoveryTime))
           : row;
-    } else if (!siteRow.isVisible() && !isSuperseded(siteRow.deleteTime())) {
+    } else if (!siteRow.isVisible()
+        // Each write after a dated INSERT is dated too, so the row's other cells are defaults.
+        && (!isSuperseded(siteRow.deleteTime()) || !Timestamp.ZERO.equals(row.insertTime()))) {
       return row;
     }
     List<Cell> cells = new ArrayList<>(row.cells());

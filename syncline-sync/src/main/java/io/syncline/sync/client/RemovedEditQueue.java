@@ -7,6 +7,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.BatchClockRanges;
@@ -14,6 +15,8 @@ import io.syncline.storage.batch.MissingWriteDetector;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.BatchReconstruction;
+import io.syncline.storage.collection.SnapshotRecovery;
+import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.LoggedBatch;
@@ -22,10 +25,15 @@ import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.sync.control.FleetView;
+import io.syncline.sync.site.ScratchDirectory;
+import io.syncline.sync.site.Site;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,19 +45,18 @@ import org.slf4j.LoggerFactory;
 final class RemovedEditQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(RemovedEditQueue.class);
 
+  private final Site site;
   private final Replica replica;
   private final Database snapshot;
   private final Catalog snapshotCatalog;
   private final UnverifiedBatches unverified;
   private final UnverifiedBatches.Sender sender;
 
-  /**
-   * Per author, {@code minClock} by {@code maxClock} of each batch that is retained or reported.
-   */
   /** The batches that are logged, sealed, held or reported. */
   private final BatchClockRanges knownClocks = new BatchClockRanges();
 
-  RemovedEditQueue(Replica replica, Database snapshot, Clock clock) {
+  RemovedEditQueue(Site site, Replica replica, Database snapshot, Clock clock) {
+    this.site = site;
     this.replica = replica;
     this.snapshot = snapshot;
     snapshotCatalog = new ReplicaSchema(snapshot, replica.getSiteId(), clock).getCatalog();
@@ -131,13 +138,61 @@ final class RemovedEditQueue {
       previous.callInSnapshot(
           () -> {
             reconstruction.encodeBatches();
-            if (snapshotCatalog.getVersion() == replica.getSchema().getVersion()) {
-              reconstruction.encodeCollectedWrites(
-                  snapshot, new Outbox(snapshot, replica.getSiteId(), sender.clock()), depotId);
-            }
             return true;
           });
+      if (SnapshotRecovery.lacksCollectedEdits(snapshot, previous)) {
+        reportCollectedWrites(previous, depotId);
+      }
     }
+  }
+
+  /** Rows are comparable only at one schema version, so it migrates a copy of the older file. */
+  private void reportCollectedWrites(Database previous, int depotId) {
+    int version = replica.getSchema().getVersion();
+    if (version == snapshotCatalog.getVersion()) {
+      compareRows(previous, replica.getSchema(), snapshot, depotId);
+    } else if (version > snapshotCatalog.getVersion()) {
+      runOnMigratedCopy(
+          snapshot,
+          version,
+          copy -> compareRows(previous, replica.getSchema(), copy.getDatabase(), depotId));
+    } else {
+      runOnMigratedCopy(
+          previous,
+          snapshotCatalog.getVersion(),
+          copy -> compareRows(copy.getDatabase(), copy.getSchema(), snapshot, depotId));
+    }
+  }
+
+  private void runOnMigratedCopy(Database database, int version, Consumer<Replica> work) {
+    try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
+      Path file = scratch.path().resolve("migrated.db");
+      DatabaseFiles.copyPages(database, file);
+      try (Replica copy = Replica.open(file, sender.clock()).copySettings(replica)) {
+        ReplicaSchema schema = copy.getSchema();
+        new PartitionStore(copy.getDatabase())
+            .retainPartitions(new PartitionStore(snapshot).getSubscription());
+        schema.setPin(version);
+        site.installMigrations(copy);
+        schema.applyPendingMigrations();
+        if (schema.getVersion() < version) {
+          throw new StaleSnapshotException(schema.getVersion(), version);
+        }
+        work.accept(copy);
+      }
+    }
+  }
+
+  private void compareRows(
+      Database source, ReplicaSchema sourceSchema, Database target, int depotId) {
+    source.callInSnapshot(
+        () -> {
+          new BatchReconstruction(
+                  source, sourceSchema, (table, row) -> time -> false, this::reportBatch)
+              .encodeCollectedWrites(
+                  target, new Outbox(target, replica.getSiteId(), sender.clock()), depotId);
+          return true;
+        });
   }
 
   private void reportBatch(Batch batch) {

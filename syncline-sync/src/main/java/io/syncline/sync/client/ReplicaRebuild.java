@@ -285,7 +285,7 @@ final class ReplicaRebuild {
     replica.sealEdits(agreement.clockSteps()::checkNoStep);
     try (StreamLog log = services.getSite().openLog();
         Database snapshot = Database.openReadOnly(snapshotFile)) {
-      new RemovedEditQueue(replica, snapshot, services.getClock())
+      new RemovedEditQueue(services.getSite(), replica, snapshot, services.getClock())
           .reportEdits(log, services.getControl().getView());
     }
   }
