@@ -148,6 +148,12 @@ public final class CollectionCuts {
         List.of(new Checkpoint(GarbageCollectionHorizon.MAXIMUM, new VersionVector())));
   }
 
+  /** Returns whether {@link #clearCut} was the last change of the checkpoints. */
+  boolean isCutCleared() {
+    return readCheckpoints().stream()
+        .anyMatch(checkpoint -> checkpoint.horizon.equals(GarbageCollectionHorizon.MAXIMUM));
+  }
+
   /** Call before the applied vector is lowered. */
   void clearCheckpoints() {
     storeCheckpoints(List.of());

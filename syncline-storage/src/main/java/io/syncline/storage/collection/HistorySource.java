@@ -63,6 +63,9 @@ record HistorySource(
         || !applied.covers(new CollectionCuts(database).readCut().restrictTo(subscription))) {
       return false;
     }
+    if (new CollectionCuts(database).isCutCleared()) {
+      return true; // The collected writes of the held batches have timestamps again too.
+    }
     QuarantinedBatchStore held = new QuarantinedBatchStore(database);
     List<HeldHead> heads =
         heldHeads.stream()
