@@ -64,7 +64,12 @@ class EditExporterTest {
     AtomicInteger omittedWriteCount = new AtomicInteger();
 
     EditExporter.exportMissingEdits(
-        source, target, new PrintWriter(script), omittedWriteCount::incrementAndGet);
+        source,
+        Path.of("absent-log.db"),
+        target,
+        new PrintWriter(script),
+        omittedWriteCount::incrementAndGet,
+        warning -> {});
     target.getDatabase().executeScript(script.toString());
 
     assertThat(
@@ -98,7 +103,13 @@ class EditExporterTest {
       for (int index = laterBatchCount; index > 0; index--) {
         fleet.commitBatch(target, "UPDATE job SET note = 'kept " + index + "' WHERE id = 1");
       }
-      EditExporter.exportMissingEdits(abandoned, target, new PrintWriter(script), () -> {});
+      EditExporter.exportMissingEdits(
+          abandoned,
+          Path.of("absent-log.db"),
+          target,
+          new PrintWriter(script),
+          () -> {},
+          warning -> {});
     }
 
     target.getDatabase().executeScript(script.toString());

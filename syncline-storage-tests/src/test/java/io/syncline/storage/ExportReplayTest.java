@@ -182,7 +182,8 @@ class ExportReplayTest {
     List<String> scripts = new ArrayList<>();
     for (Replica site : isAuthorExported ? List.of(ben, ana) : List.of(ben)) {
       StringWriter script = new StringWriter();
-      EditExporter.exportMissingEdits(site, target, new PrintWriter(script), () -> {});
+      EditExporter.exportMissingEdits(
+          site, Path.of("absent-log.db"), target, new PrintWriter(script), () -> {}, warning -> {});
       scripts.add(script.toString());
     }
 
@@ -282,7 +283,8 @@ class ExportReplayTest {
     fleet.commitBatch(ben, "INSERT INTO job(id, code) VALUES (4, 'd'), (6, 'f')");
     mergeBatches(ben, fleet.commitBatch(ana, "INSERT INTO job(id, code) VALUES (5, 'd')"));
     StringWriter script = new StringWriter();
-    EditExporter.exportMissingEdits(ben, target, new PrintWriter(script), () -> {});
+    EditExporter.exportMissingEdits(
+        ben, Path.of("absent-log.db"), target, new PrintWriter(script), () -> {}, warning -> {});
 
     assertThat(replayScript(script.toString())).singleElement().asString().contains("UNIQUE");
     assertThat(queryRows(target, "SELECT id FROM job WHERE id > 3 ORDER BY id"))

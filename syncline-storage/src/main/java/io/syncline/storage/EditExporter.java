@@ -29,6 +29,7 @@ import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.schema.SchemaObject;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -51,6 +52,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a site's edits as a SQL script that repeats them on another site, as one transaction of
@@ -93,6 +95,11 @@ public final class EditExporter {
 
   private final Map<Integer, List<Set<Integer>>> constraintsByTableId = new HashMap<>();
   private BiFunction<Table, RowState, RowState> writeFilter = (table, change) -> change;
+  private @Nullable ForkedKeys forkedKeys;
+
+  /** The tables with keys that can name other rows in the branch that will run the script. */
+  private final Set<String> forkedTableNames = new TreeSet<>();
+
   private long editCount;
   private long lastEpochSecond = -1;
 
@@ -138,13 +145,15 @@ public final class EditExporter {
    *
    * @param isRejected whether {@code restored} has caught up and rejected the edits. Until then it
    *     also lacks batches that another depot holds, which are omitted
+   * @param warningListener as in {@link #exportMissingEdits}
    */
   public static long exportDeferredEdits(
       Replica replaced,
       Replica restored,
       boolean isRejected,
       boolean includesUnreplicated,
-      PrintWriter output) {
+      PrintWriter output,
+      Consumer<String> warningListener) {
     SealedBatches sealed = replaced.getSealedBatches();
     LongPredicate hasOwnReceipt =
         sequence ->
@@ -165,10 +174,16 @@ public final class EditExporter {
                     .map(sequence -> sequence - 1)
                     .min()
                     .orElse(Long.MAX_VALUE));
-    return new EditExporter(replaced, output)
-        .exportBatchesAndOutbox(
+    EditExporter exporter = new EditExporter(replaced, output);
+    if (isRejected) {
+      exporter.forkedKeys = new ForkedKeys(replaced, restored);
+    }
+    long editCount =
+        exporter.exportBatchesAndOutbox(
             consumer -> sealed.forEachUnconfirmedBatch(afterSequence, consumer),
             batch -> !isRejected && hasOwnReceipt.test(batch.header().sequence()));
+    exporter.reportForkedTables(warningListener);
+    return editCount;
   }
 
   /**
@@ -178,9 +193,16 @@ public final class EditExporter {
    *
    * @param omissionListener runs for each write that is only a comment, because {@code kept} can
    *     have a later one
+   * @param warningListener gets a warning for each table with {@link ForkedKeys} or {@link
+   *     MigratedWrites}
    */
   public static long exportMissingEdits(
-      Replica abandoned, Replica kept, PrintWriter output, Runnable omissionListener) {
+      Replica abandoned,
+      Path abandonedLogFile,
+      Replica kept,
+      PrintWriter output,
+      Runnable omissionListener,
+      Consumer<String> warningListener) {
     EditExporter exporter = new EditExporter(abandoned, output);
     exporter.writeFilter =
         new KeptWriteFilter(
@@ -191,6 +213,7 @@ public final class EditExporter {
                   omissionListener.run();
                 })
             ::selectWrites;
+    exporter.forkedKeys = new ForkedKeys(abandoned, kept);
     SealedBatches sealed = abandoned.getSealedBatches();
     AppliedBatches applied = new AppliedBatches(kept.getDatabase());
     // The row clocks identify an applied batch whose hash the other site has forgotten.
@@ -208,15 +231,70 @@ public final class EditExporter {
             .map(batch -> batch.header().getPredecessorHead())
             .findFirst()
             .orElseGet(sealed::getChainHead);
-    return exporter.exportBatchesAndOutbox(
-        consumer -> {
-          ForeignWrites.forEachMissingWrite(abandoned, kept, exporter::addForeignEdit);
-          // The site has deleted its oldest batches, but keeps the row clocks of its own writes.
-          BatchReconstruction.encodeOwnWrites(
-              abandoned.getSchema(), kept.getSchema(), deletedHead.maxClock(), consumer);
-          batches.forEach(consumer);
-        },
-        batch -> true);
+    long editCount =
+        exporter.exportBatchesAndOutbox(
+            consumer -> {
+              exporter.writeMigratedWrites(kept, abandonedLogFile, warningListener);
+              ForeignWrites.forEachMissingWrite(abandoned, kept, exporter::addForeignEdit);
+              // The site has deleted its oldest batches, but keeps the row clocks of its own
+              // writes.
+              BatchReconstruction.encodeOwnWrites(
+                  abandoned.getSchema(), kept.getSchema(), deletedHead.maxClock(), consumer);
+              batches.forEach(consumer);
+            },
+            batch -> true);
+    exporter.reportForkedTables(warningListener);
+    return editCount;
+  }
+
+  private void writeMigratedWrites(Replica kept, Path logFile, Consumer<String> warningListener) {
+    Set<String> tableNames = new TreeSet<>();
+    MigratedWrites writes =
+        new MigratedWrites(
+            replica,
+            kept,
+            (table, change) -> {
+              tableNames.add(table.getName());
+              Map<Column, Value> values = mapCellValues(table, change);
+              writeComment(
+                  "Not repeated: a migration of this branch has moved, dropped or replaced the result of:");
+              if (change.isVisible()) {
+                writeComment(statements.formatInsert(table, change.key(), values, values.keySet()));
+              } else if (change.deleteTime() != null) {
+                writeComment(statements.formatDelete(table, change.key()));
+              } else {
+                writeComment(statements.formatUpdate(table, change.key(), values));
+              }
+            });
+    if (!writes.visitWrites(logFile)) {
+      warningListener.accept(
+          Text.format(
+              "%s lacks edits that the other branch lacks too, so the script cannot name those whose values a migration after the fork has moved, dropped or replaced; compare those columns with the directory archive of that branch's headquarters",
+              logFile));
+    }
+    tableNames.forEach(
+        name ->
+            warningListener.accept(
+                Text.format(
+                    "a migration after the fork has moved, dropped or replaced edits of table %s that the other branch lacks. The script has them as comments 'Not repeated'; adapt those that you need",
+                    name)));
+  }
+
+  private static Map<Column, Value> mapCellValues(Table table, RowState change) {
+    Map<Column, Value> values = new LinkedHashMap<>();
+    change
+        .cells()
+        .forEach(cell -> values.put(table.getColumn(cell.columnId()), cell.requireValue()));
+    return values;
+  }
+
+  private void reportForkedTables(Consumer<String> warningListener) {
+    forkedTableNames.forEach(
+        name ->
+            warningListener.accept(
+                Text.format(
+                    "migrations have inserted rows of table %s whose keys can name other rows, or none, in the branch that stays. The script has each write of such a key or foreign key as a comment 'Not repeated'; correct its keys and remove the dashes. Also check the columns that refer to the table without a foreign key",
+                    name)));
   }
 
   /** Returns whether {@code sql} only serves a client that enforces UNIQUE for each statement. */
@@ -284,6 +362,9 @@ public final class EditExporter {
     }
     writeDelayedEdits();
     writePendingWinners(Long.MAX_VALUE);
+    if (forkedKeys != null) {
+      forkedKeys.listAffectedTables().forEach(table -> forkedTableNames.add(table.getName()));
+    }
     output.print("COMMIT;\nPRAGMA foreign_keys = ON;\n");
     return editCount;
   }
@@ -483,7 +564,8 @@ public final class EditExporter {
 
   /** No CHECK applies to a temporary value, since a narrow one can reject every unused value. */
   private void writeTemporaryValues(
-      Table table, Column column, List<RowState> rows, String valueCondition) {
+      Table table, Column column, List<RowState> allRows, String valueCondition) {
+    List<RowState> rows = allRows.stream().filter(row -> !isOmitted(table, row)).toList();
     String keyColumns =
         joinColumns(
             table.getKeyColumns(), key -> quoteName(key) + " COLLATE " + key.keyCollation(), ", ");
@@ -515,6 +597,15 @@ public final class EditExporter {
           table.isDropped());
     }
     writeStatement(TEMPORARY_PRAGMA_PREFIX + "OFF;", table.isDropped());
+  }
+
+  private boolean isOmitted(Table table, RowState change) {
+    if (forkedKeys == null) {
+      return false;
+    }
+    Map<Column, Value> values = mapCellValues(table, change);
+    addDerivedValues(table, change, values);
+    return forkedKeys.findUnsafeTable(table, change.key(), values).isPresent();
   }
 
   private void writeEdit(TableEdit edit) {
@@ -561,7 +652,18 @@ public final class EditExporter {
     } else if (!liveValues.isEmpty()) {
       sql = statements.formatUpdate(table, change.key(), liveValues);
     }
-    if (!sql.isEmpty()) {
+    Optional<Table> unsafeTable =
+        sql.isEmpty() || forkedKeys == null
+            ? Optional.empty()
+            : forkedKeys.findUnsafeTable(table, change.key(), liveValues);
+    if (unsafeTable.isPresent()) {
+      forkedTableNames.add(unsafeTable.get().getName());
+      writeComment(
+          "Not repeated: a key of table "
+              + unsafeTable.get().getName()
+              + " can name another row in the other branch:");
+      writeComment(ExportedEdit.addClocks(sql, change));
+    } else if (!sql.isEmpty()) {
       writeStatement(ExportedEdit.addClocks(sql, change), table.isDropped());
     }
     if (!droppedValues.isEmpty()) {

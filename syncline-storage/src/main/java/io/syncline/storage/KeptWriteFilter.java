@@ -35,12 +35,7 @@ final class KeptWriteFilter {
     catalog = kept.getSchema().getCatalog();
     literals = new SqlLiterals(kept.getDatabase());
     horizonClock = GarbageCollectionHorizon.readHorizon(kept.getDatabase()).clock();
-    int version = catalog.getVersion();
-    while (abandoned.getSchema().getSchemaHash(version)
-        != kept.getSchema().getSchemaHash(version)) {
-      version--;
-    }
-    commonVersion = version;
+    commonVersion = ForkedKeys.findCommonVersion(abandoned, kept);
     rows =
         kept.getDatabase()
             .callInTransaction(

@@ -11,6 +11,7 @@ import io.syncline.storage.migration.OldApplication;
 import io.syncline.storage.salvage.DeferredEditMarker;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteLayout;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -95,7 +96,7 @@ final class ExportCommand extends BaseCommand {
                       edits ->
                           edits.directory().equals(realDirectory) && edits.rejectedHash() != 0);
           return EditExporter.exportDeferredEdits(
-              replaced, restored, isRejected, includesUnreplicated, output);
+              replaced, restored, isRejected, includesUnreplicated, output, this::printWarning);
         }
       }
     }
@@ -133,7 +134,12 @@ final class ExportCommand extends BaseCommand {
         copySignedRecords(other);
         editCount =
             EditExporter.exportMissingEdits(
-                replica, otherReplica, output, () -> omittedWriteCount++);
+                replica,
+                new SiteLayout(directory).getLogFile(),
+                otherReplica,
+                output,
+                () -> omittedWriteCount++,
+                this::printWarning);
       }
     } else if (Files.exists(directory.resolve(DeferredEditMarker.MARKER_NAME))) {
       editCount = exportDeferredEdits(replica, output);

@@ -2,9 +2,12 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.input.TimeArgument;
 import io.syncline.cli.output.Report;
+import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.capture.Violations;
 import io.syncline.sync.depot.FleetStatus;
 import io.syncline.sync.site.DiskSpace;
@@ -80,7 +83,23 @@ final class FleetCommand extends SiteCommand {
             .addField("sites", sites));
     DiskSpace.findWarning(site)
         .ifPresent(warning -> printWarning(warning + ". Until then this list is not updated"));
+    if (cutoff != null && site.hasDatabase()) {
+      warnOfHeldEdits(site);
+    }
     return ExitCode.DONE;
+  }
+
+  /** A site counts as synced once it has pushed, although the depot may only hold its edits. */
+  private void warnOfHeldEdits(Site site) {
+    try (Replica replica = site.openReplica()) {
+      long editCount = new QuarantinedBatchStore(replica.getDatabase()).getEditCount();
+      if (editCount > 0) {
+        printWarning(
+            Text.format(
+                "this depot's tables lack %s that sites have pushed; 'syncline quarantine' lists the authors and values",
+                TextFormat.formatCount(editCount, "held edit")));
+      }
+    }
   }
 
   private static long countViolations(Site site) {
