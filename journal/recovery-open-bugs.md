@@ -42,6 +42,13 @@ That a snapshot's damaged value can replace an intact one (rec53) is of the same
 |---|---|
 | rec8 | The laptop discards the value when it applies the drop, before the revocation, and only headquarters and the author keep late values then. Keeping other authors' values on every site costs a scan of the row clocks in each such migration. A site could do that only after it has lost `log.db` |
 | open14 | The key expression in the stored migration; see [the earlier attempt](bugs/repair52-key-change-blocks-held-row.md) |
+| drift15, also | A transaction can write a table without capture and one with it. The site sends the captured part during the drift, so withholding the missed writes alone does not make it whole |
+| mig60 | Nothing helps in the script's case. The voter has accepted, and headquarters is restored. In one history the voter's answer was lost and `migrate` failed; in the other it arrived, and a laptop has applied the version. The voter and the restored files are the same, and the second history must complete the entry. A further round only moves the doubt to its last message. Asking every site would decide it, but one absent laptop would then stop publications. Nobody else has checked this argument |
+| rec50 | The original clock of a replayed write on every site: a new kind of notice, a table in snapshots and its expiry, at feature level 5. Refusing instead would reject the script of the later edit too |
+| rec52 | The row clocks of a depot during `syncline sql`, which uses no network. Every value that was never edited looks the same, so a refusal would stop nearly every old script on a laptop |
+| rec56 | Evidence that tells the end of an abandoned branch from a duplicate that was applied again. Linking to the latter [blocks subscribed laptops](bugs/restored-author-blocks-subscribed-laptop.md) |
+| rec57 | A replica at the pinned version with exactly the edits that fit it. A base has only those from before the migration |
+| rest85 | Site ids that a restored headquarters can use without a voter. It cannot know which ids its lost file issued, and two sites with one id corrupt each other's chains |
 | sync71 | A reproduction. No call in the sync module that throws `NoSuchElementException` was found reachable by reading |
 
 ## Admitted limits that name what they cannot keep
