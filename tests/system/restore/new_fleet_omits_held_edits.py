@@ -61,7 +61,7 @@ def create_fleet_from_depot(fleet: Fleet, is_control: bool) -> None:
         connection.execute("ATTACH ? AS old", (str(fleet.root / "north/data.db"),))
         for table_name in "state", "job":
             connection.execute(f"INSERT INTO {table_name} SELECT * FROM old.{table_name}")
-    outputs.append(fleet.run_command("init", "new-hq", "--from", fleet.root / "export.db"))
+    outputs.append(fleet.run_command("init", "new-hq", "--from", fleet.root / "export.db", "--schema-version", 2))
 
     text = " ".join(output.stdout + output.stderr for output in outputs)
     check_equal("syncline quarantine" in text, not is_control, f"whether a step names the held edit ({text})")
