@@ -32,4 +32,5 @@ A run has every edit that the first run or a sent correction had. Every other la
 
 - The log keeps 35 days. If `data.db` is replaced later than that after a migration, its further late edits are listed.
 - A restored headquarters that lacks both a correction and its late edits does not know of either, and can send a correction without them. The next one after their arrival is right.
+  This is corr70, which `OpenCorrectionBugTest` shows. That headquarters has the same files and messages as one that has lost nothing, so only a wait for every depot after each restore could prevent it. One dead depot would then stop the migration of every laptop with a late edit, so it was not implemented.
 - The greatest clock of an author does not cover its other forks.

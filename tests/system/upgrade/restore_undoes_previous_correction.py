@@ -35,6 +35,7 @@ def restore_headquarters(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("north")
     fleet.add_depot("south")
     fleet.add_devices("laptop")
+    fleet.run_command("pin", "laptop", 1)
     credentials_file = fleet.root / "reader.credentials"
     enrollment = "--name", "reader", "--role", "device", "--depot", fleet.addresses["hq"], "--output", credentials_file
     fleet.run_command("enroll", "hq", *enrollment)
@@ -64,6 +65,11 @@ def restore_headquarters(fleet: Fleet, is_control: bool) -> None:
         print("hq:", fleet.query_rows("hq", STATE_QUERY))
         check_equal(fleet.query_rows("reader", STATE_QUERY), [("done",)], "reader: state of job 1 after the restore")
         time.sleep(2)
+    # No run can reproduce the correction after this edit, so only the return of the depot ends the wait.
+    fleet.execute_sql("laptop", "UPDATE job SET state = 'new' WHERE id = 1")
+    fleet.start_server("north")
+    fleet.sync_when_connected("laptop", "north")
+    wait_until(lambda: fleet.query_rows("hq", STATE_QUERY) == [("new",)], "hq corrects the second late edit", 180)
 
 
 run_scenario(restore_headquarters)

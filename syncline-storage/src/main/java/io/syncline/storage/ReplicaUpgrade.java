@@ -132,6 +132,7 @@ final class ReplicaUpgrade {
       schema.reinstallCapture();
     }
     new MaskedWrites(database).recordRowClocks(schema, new ShadowFiles(schema)::getFile);
+    new LateEditQueue(database).invalidateEarlierReviews(Integer.MAX_VALUE);
     if (version <= 2) {
       new ConvertedKeyRepair(database, schema.getCatalog()).resealBatches(clock.getEpochMillis());
     }

@@ -5,6 +5,7 @@ import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,23 +24,39 @@ public interface BatchLog {
   /** Passes the batches of {@code intervals} to {@code consumer} if the log has them all. */
   Coverage readBatches(List<Interval> intervals, Consumer<Batch> consumer);
 
+  /** Passes the batches up to {@code endOffsets} that the log still has. */
+  default void readRetainedBatches(VersionVector endOffsets, Consumer<Batch> consumer) {
+    readBatches(new VersionVector().listMissing(endOffsets), consumer);
+  }
+
   static BatchLog of(Supplier<StreamLog> logOpener) {
-    return (intervals, consumer) -> {
-      try (StreamLog log = logOpener.get()) {
-        if (intervals.stream()
-            .anyMatch(
-                interval -> log.getLogStartOffset(interval.streamId()) > interval.startOffset())) {
-          return Coverage.TRUNCATED;
-        } else if (!intervals.stream().allMatch(log::containsInterval)) {
-          return Coverage.PENDING;
+    return new BatchLog() {
+      @Override
+      public Coverage readBatches(List<Interval> intervals, Consumer<Batch> consumer) {
+        try (StreamLog log = logOpener.get()) {
+          if (intervals.stream()
+              .anyMatch(
+                  interval ->
+                      log.getLogStartOffset(interval.streamId()) > interval.startOffset())) {
+            return Coverage.TRUNCATED;
+          } else if (!intervals.stream().allMatch(log::containsInterval)) {
+            return Coverage.PENDING;
+          }
+          BatchCursor cursor = log.getReader().openBatchCursor(intervals);
+          for (LoggedBatch logged = cursor.readNextBatch();
+              logged != null;
+              logged = cursor.readNextBatch()) {
+            consumer.accept(Batch.decode(logged.encoded()));
+          }
+          return Coverage.COMPLETE;
         }
-        BatchCursor cursor = log.getReader().openBatchCursor(intervals);
-        for (LoggedBatch logged = cursor.readNextBatch();
-            logged != null;
-            logged = cursor.readNextBatch()) {
-          consumer.accept(Batch.decode(logged.encoded()));
+      }
+
+      @Override
+      public void readRetainedBatches(VersionVector endOffsets, Consumer<Batch> consumer) {
+        try (StreamLog log = logOpener.get()) {
+          log.forEachBatch(endOffsets.intersectWith(log.getHeads()), consumer);
         }
-        return Coverage.COMPLETE;
       }
     };
   }

@@ -61,6 +61,7 @@ final class FileRunner {
   private final CorrectionRecipe recipe;
   private final MigrationPlan.DataScript script;
   private final Clock clock;
+  private boolean hasMetDuplicates;
 
   /** {@code replica} is that of headquarters. */
   FileRunner(Replica replica, Migration migration, CorrectionRecipe recipe) {
@@ -86,6 +87,11 @@ final class FileRunner {
     try (Database shadow = Database.openReadOnly(shadowFile)) {
       return new Metadata(shadow).getLong(STEP_COUNT_NAME) > 0;
     }
+  }
+
+  /** Returns whether a run has had a violated UNIQUE index. */
+  boolean hasMetDuplicates() {
+    return hasMetDuplicates;
   }
 
   /** Writes {@code resultFile}. Returns why the run has failed; discard {@code shadow} then. */
@@ -116,7 +122,12 @@ final class FileRunner {
               outcome == RenamingOutcome.REJECTED
                   || renaming.keySet().stream().anyMatch(this::hasLiveForeignKeyTo);
           database.runInTransaction(() -> keys.keepNaturalKeys(hasReference));
+          renaming = Map.of();
         }
+      }
+      EarlierRenamings.storeRenaming(database, migration.getVersion(), renaming);
+      try (RowReader rows = new RowReader(database, shadow.getSchema().getCatalog())) {
+        new EarlierRenamings(migration, recipe, rows, live).repairReferences(resultFile, clock);
       }
       new Metadata(database).setValue(STEP_COUNT_NAME, execution.stepCount);
       return Optional.empty();
@@ -141,6 +152,7 @@ final class FileRunner {
                     copy, shadow.getSchema().getCatalog(), migration.getResidualEffects()))) {
       run.makeRepeatable(recipe.seed(), keys, recipe.identityVersion());
       database.runInTransaction(() -> run.runAgain(mode == Mode.IGNORE_CONFLICTS, stepCount));
+      hasMetDuplicates |= run.hasMetDuplicates();
       return new Execution(
           run.getMaxStepCount(),
           script.writtenTables().stream()

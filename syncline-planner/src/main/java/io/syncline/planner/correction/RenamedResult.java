@@ -5,6 +5,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import io.syncline.core.migration.CorrectionRecipe;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
@@ -65,11 +66,9 @@ final class RenamedResult {
     Database database = renamed.getDatabase();
     database.runInTransaction(
         () -> {
-          SchemaTable.editRows(
-              database, () -> database.execute("DELETE FROM sqlite_schema WHERE type = 'trigger'"));
-          database.executeScript("PRAGMA ignore_check_constraints = ON");
+          disableTriggersAndChecks(database);
           for (Table table : migration.getCatalog().getLiveTables()) {
-            Map<Integer, Integer> parentIds = readParentIds(table);
+            Map<Integer, Integer> parentIds = readParentIds(natural, migration.getCatalog(), table);
             hasReference |= parentIds.values().stream().anyMatch(renaming::containsKey);
             unreferencedIds.removeAll(parentIds.values());
             if (recipe.writtenTableIds().contains(table.getId())) {
@@ -85,6 +84,12 @@ final class RenamedResult {
         && unreferencedIds.stream().noneMatch(id -> splitsSharedKey(id, newTableIds));
   }
 
+  static void disableTriggersAndChecks(Database result) {
+    SchemaTable.editRows(
+        result, () -> result.execute("DELETE FROM sqlite_schema WHERE type = 'trigger'"));
+    result.executeScript("PRAGMA ignore_check_constraints = ON");
+  }
+
   /**
    * Returns false for a column that a rebuild, a transform or a later file fills. It can get
    * natural keys from late edits that the shadow replica lacks.
@@ -92,7 +97,7 @@ final class RenamedResult {
   private boolean canRepair(Table table, int columnId) {
     return table.getCreatedVersion() == migration.getVersion()
         ? recipe.writtenTableIds().contains(table.getId())
-        : isAssigned(table, columnId);
+        : isAssigned(recipe, table, columnId);
   }
 
   /** The key of {@code tableId} can be an undeclared reference to one of {@code otherIds}. */
@@ -110,10 +115,10 @@ final class RenamedResult {
   }
 
   /** Returns the parent table of each column that has a foreign key, by column id. */
-  private Map<Integer, Integer> readParentIds(Table table) {
+  static Map<Integer, Integer> readParentIds(Database result, Catalog catalog, Table table) {
     Map<Integer, Integer> parentIds = new HashMap<>();
     for (Column column : table.getLiveColumns()) {
-      natural
+      result
           .queryFirst(
               """
               SELECT "table" FROM pragma_foreign_key_list(?) AS reference WHERE "from" = ? COLLATE NOCASE AND ("to" IS NULL
@@ -121,7 +126,7 @@ final class RenamedResult {
               row -> row.getString(0),
               table.getName(),
               column.name())
-          .flatMap(migration.getCatalog()::findLiveTable)
+          .flatMap(catalog::findLiveTable)
           .ifPresent(parent -> parentIds.put(column.id(), parent.getId()));
     }
     return parentIds;
@@ -166,7 +171,7 @@ final class RenamedResult {
                 ? findStoredKey(parentId, value).orElse(value)
                 : inferValue(table, column, value, actual);
         if (!expected.equals(actual)) {
-          writeValue(table, key, column, expected);
+          writeValue(renamed.getDatabase(), table, key, column, expected);
         }
       }
     }
@@ -202,10 +207,10 @@ final class RenamedResult {
   private boolean isComputed(Table table, Column column) {
     return table.getCreatedVersion() == migration.getVersion()
         || column.addedVersion() == migration.getVersion()
-        || isAssigned(table, column.id());
+        || isAssigned(recipe, table, column.id());
   }
 
-  private boolean isAssigned(Table table, int columnId) {
+  static boolean isAssigned(CorrectionRecipe recipe, Table table, int columnId) {
     return recipe.assignments().stream()
         .anyMatch(
             assignment ->
@@ -230,18 +235,17 @@ final class RenamedResult {
         : Optional.empty();
   }
 
-  private void writeValue(Table table, List<Value> key, Column column, Value value) {
-    renamed
-        .getDatabase()
-        .execute(
-            Text.format(
-                "UPDATE OR ABORT %s SET %s = ? WHERE %s",
-                quoteIdentifier(table.getName()),
-                quoteIdentifier(column.name()),
-                table.getKeyColumns().stream()
-                    .map(keyColumn -> quoteIdentifier(keyColumn.name()) + " = ?")
-                    .collect(Collectors.joining(" AND "))),
-            Stream.concat(Stream.of(value), key.stream()).toArray());
+  static void writeValue(
+      Database result, Table table, List<Value> key, Column column, Value value) {
+    result.execute(
+        Text.format(
+            "UPDATE OR ABORT %s SET %s = ? WHERE %s",
+            quoteIdentifier(table.getName()),
+            quoteIdentifier(column.name()),
+            table.getKeyColumns().stream()
+                .map(keyColumn -> quoteIdentifier(keyColumn.name()) + " = ?")
+                .collect(Collectors.joining(" AND "))),
+        Stream.concat(Stream.of(value), key.stream()).toArray());
   }
 
   private String getName(int tableId) {

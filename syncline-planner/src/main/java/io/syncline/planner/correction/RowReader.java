@@ -2,13 +2,17 @@ package io.syncline.planner.correction;
 
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.KeyVersions;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlText;
+import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.planner.publish.InvalidRows;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
 import java.util.HashMap;
@@ -16,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single rows of one database, in any order. A table that its catalog lacks has no rows. */
@@ -42,6 +47,36 @@ final class RowReader implements AutoCloseable {
   boolean containsRow(RowId row) {
     Table table = findTable(row);
     return table != null && getRows(table).containsRow(row.key());
+  }
+
+  /** A file's result can have several rows with one key if a UNIQUE index defines that. */
+  long countRows(RowId row) {
+    Table table = catalog.getTable(row.tableId());
+    return database.queryLong(
+        Text.format(
+            "SELECT count(*) FROM %s WHERE %s = ?",
+            SqlText.quoteIdentifier(table.getName()),
+            String.join(" = ? AND ", InvalidRows.formatKeyTerms(table))),
+        KeyVersions.toStoredValues(table, row.key()).toArray());
+  }
+
+  /** Returns the keys for which {@link #countRows} exceeds 1. */
+  List<RowId> listDuplicateKeys(int tableId) {
+    Table table = catalog.getTable(tableId);
+    if (database.queryLong("SELECT 1 FROM pragma_table_info(?) WHERE pk", table.getName()) != 0) {
+      return List.of();
+    }
+    return database.queryList(
+        Text.format(
+            "SELECT %1$s FROM %2$s GROUP BY %1$s HAVING count(*) > 1",
+            String.join(", ", InvalidRows.formatKeyTerms(table)),
+            SqlText.quoteIdentifier(table.getName())),
+        row ->
+            new RowId(
+                tableId,
+                RowKey.of(
+                    table,
+                    IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toList())));
   }
 
   /** Returns the row's timestamps; none if it was never edited. */

@@ -3,6 +3,7 @@ package io.syncline.planner.correction;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.Envelope;
+import io.syncline.core.migration.CorrectionRecipe;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.util.Text;
@@ -11,9 +12,12 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.LateEditQueue.Part;
+import io.syncline.storage.batch.MaskedWrites;
 import io.syncline.storage.batch.MissedEditStore;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.ShadowInputs;
+import io.syncline.storage.log.CorruptRangeException;
+import io.syncline.storage.migration.ReplicaSchema;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,12 +25,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Establishes the precondition of a {@link CorrectionRun}: its shadow and the queue together have
  * every late edit that headquarters has applied, and every edit that an earlier run had.
  */
 final class RunInputs {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunInputs.class);
   private static final long MAX_REFILL_BYTES_PER_TRANSACTION = 4 << 20;
   private static final int MAX_NAMED_SITE_COUNT = 10;
 
@@ -62,17 +69,8 @@ final class RunInputs {
     database.runInTransaction(
         () -> queueBatches(replica.getSealedBatches().listBatches(0, Integer.MAX_VALUE), shadow));
     List<Batch> group = new ArrayList<>();
-    long[] byteCount = {0};
     Consumer<Batch> consumer =
-        batch -> {
-          group.add(batch);
-          byteCount[0] += batch.body().getSize();
-          if (byteCount[0] >= MAX_REFILL_BYTES_PER_TRANSACTION) {
-            database.runInTransaction(() -> queueBatches(group, shadow));
-            group.clear();
-            byteCount[0] = 0;
-          }
-        };
+        createGroupWriter(database, group, () -> queueBatches(group, shadow));
     BatchLog.Coverage coverage =
         log.readBatches(
             refill.get().startVector().listMissing(replica.getAppliedVector()), consumer);
@@ -87,6 +85,57 @@ final class RunInputs {
           queueBatches(group, shadow);
           state.finishRefill(version, refill.get());
         });
+  }
+
+  /** Passes to {@link MaskedWrites} the batches that release 0.4.0 has merged, if that is due. */
+  static void refillMaskedWrites(Replica replica, BatchLog log, Runnable stopCheck) {
+    Database database = replica.getDatabase();
+    MaskedWrites writes = new MaskedWrites(database);
+    if (!writes.needsRefill()) {
+      return;
+    }
+    ReplicaSchema schema = replica.getSchema();
+    int firstVersion =
+        new LateEditQueue(database).listVersions().stream().findFirst().orElse(Integer.MAX_VALUE);
+    List<Batch> group = new ArrayList<>();
+    Runnable recorder =
+        () -> writes.recordBatches(group, schema, schema.getClock().getEpochMillis());
+    Consumer<Batch> groupWriter = createGroupWriter(database, group, recorder);
+    try {
+      log.readRetainedBatches(
+          replica.getAppliedVector(),
+          batch -> {
+            stopCheck.run();
+            if (batch.header().schemaVersion() >= firstVersion && isApplied(database, batch)) {
+              groupWriter.accept(batch);
+            }
+          });
+    } catch (CorruptRangeException e) {
+      LOGGER.warn(
+          "corrections can ignore a write that release 0.4.0 has merged: {}", e.getMessage());
+    }
+    database.runInTransaction(
+        () -> {
+          recorder.run();
+          writes.finishRefill();
+        });
+  }
+
+  /**
+   * Adds to {@code group}. When that is full, runs {@code writer} in a transaction and empties it.
+   */
+  private static Consumer<Batch> createGroupWriter(
+      Database database, List<Batch> group, Runnable writer) {
+    long[] byteCount = {0};
+    return batch -> {
+      group.add(batch);
+      byteCount[0] += batch.body().getSize();
+      if (byteCount[0] >= MAX_REFILL_BYTES_PER_TRANSACTION) {
+        database.runInTransaction(writer);
+        group.clear();
+        byteCount[0] = 0;
+      }
+    };
   }
 
   /** A batch that is not applied yet is queued when it is merged. */
@@ -156,7 +205,45 @@ final class RunInputs {
     return Optional.of(createError(siteIds));
   }
 
-  /** Records that the result depends on the edits of {@link #findFirstRunGap}. */
+  /**
+   * Returns whether a restored headquarters has regained a correction of release 0.4.0, which names
+   * no inputs, and has yet to receive the edits of every depot.
+   *
+   * @throws MissingInputException if {@link #checkSentRows} has failed, and nothing was queued
+   *     since
+   */
+  boolean mayLackUnnamedInputs(CorrectionRecipe recipe) {
+    if (!recipe.isFromPreviousRelease()
+        || !queue.hasWaitingCorrection(version)
+        || !state.getInputClocks(version).isEmpty()
+        || !state.isRestoredSince(migration)
+        || state.isCompleteSinceRestore()) {
+      return false;
+    }
+    testedPartCount = queue.listLateParts(version, Long.MAX_VALUE).size();
+    if (state.hasFailedTest(version, testedPartCount)) {
+      throw createUnnamedInputError();
+    }
+    return true;
+  }
+
+  /** Throws {@link MissingInputException} unless the run reproduces each corrected row. */
+  void checkSentRows(CorrectionInputs inputs) {
+    for (LateEditQueue.Row edit : inputs.sentEdits()) {
+      RowId row = RowId.of(edit);
+      if (!inputs.published().readValues(row).equals(inputs.expected().readValues(row))) {
+        recordFailedTest();
+        throw createUnnamedInputError();
+      }
+    }
+  }
+
+  private static MissingInputException createUnnamedInputError() {
+    return new MissingInputException(
+        "it may lack edits behind a correction of release 0.4.0, and has not reached every depot since its restore");
+  }
+
+  /** Records that the result depends on edits that headquarters can lack. */
   void recordFailedTest() {
     state.recordFailedTest(version, testedPartCount);
   }

@@ -47,10 +47,7 @@ public final class InvalidRows {
     if (TableInfo.readTable(result, table.getName()).hasRowidAlias()) {
       return;
     }
-    List<String> terms =
-        table.getKeyColumns().stream()
-            .map(key -> quoteIdentifier(key.name()) + " COLLATE " + key.keyCollation())
-            .toList();
+    List<String> terms = formatKeyTerms(table);
     result.forEachRow(
         Text.format(
             "SELECT count(*), %3$s IS NULL, %2$s FROM %1$s GROUP BY %2$s HAVING count(*) > 1 OR %3$s IS NULL",
@@ -65,6 +62,13 @@ public final class InvalidRows {
                     : Text.format(
                         "%d rows with the duplicate key %s in table %s",
                         row.getLong(0), formatValues(row, 2), table.getName())));
+  }
+
+  /** Returns the key's columns with their collations. */
+  public static List<String> formatKeyTerms(Table table) {
+    return table.getKeyColumns().stream()
+        .map(key -> quoteIdentifier(key.name()) + " COLLATE " + key.keyCollation())
+        .toList();
   }
 
   public void addUnknownPartitions(Table table, Set<String> partitionNames) {

@@ -64,6 +64,8 @@ final class ViolatedIndexes {
   /** By index name, the values of a group of duplicates, so that no scan has to find one. */
   private final Map<String, List<Value>> knownDuplicates = new HashMap<>();
 
+  private boolean hasAddedIndex;
+
   /** {@code schemaEditor} runs its argument with a writable sqlite_schema. */
   ViolatedIndexes(Database database, Consumer<Runnable> schemaEditor) {
     this.database = database;
@@ -72,6 +74,11 @@ final class ViolatedIndexes {
 
   void addIndex(String name) {
     indexNames.add(name);
+    hasAddedIndex = true;
+  }
+
+  boolean hasAddedIndex() {
+    return hasAddedIndex;
   }
 
   boolean containsIndex(String name) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.merge.WriterMode;
@@ -39,6 +40,8 @@ class PublishedKeyTest {
       "SELECT min(id) FROM job AS other WHERE other.worker = job.worker";
   private static final String TECHNICIAN_QUERY =
       "SELECT job.id, name FROM job LEFT JOIN technician ON technician.id = technician_id";
+  private static final String SUPERVISOR_QUERY =
+      "SELECT job.id, name FROM job LEFT JOIN technician ON technician.id = supervisor_id";
   private static final String CUSTOMER_QUERY =
       "SELECT job.id, name FROM job FULL JOIN customer ON customer.id = customer_id";
   private static final String REASSIGNMENT_SQL = "UPDATE job SET worker = 'Carl' WHERE id = 1";
@@ -221,6 +224,51 @@ class PublishedKeyTest {
         "INSERT INTO customer VALUES (9, 'Miller'); INSERT INTO job(id, customer_id) VALUES (5, 9)",
         "SELECT job.id, name FROM job LEFT JOIN client ON client.id = client_id",
         "SELECT * FROM client");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      SELECT min(id) FROM job AS other WHERE other.worker = job.worker # UPDATE job SET worker = 'Carl' WHERE id = 1
+      SELECT min(id) FROM job AS other WHERE other.worker = job.worker # DELETE FROM job WHERE id = 1
+      SELECT min(id) FROM job AS other WHERE other.worker = job.worker # INSERT INTO job(id, worker) VALUES (5, 'Finn')
+      SELECT min(id) FROM job AS other WHERE other.worker = job.worker AND job.id = 1 # UPDATE job SET worker = 'Carl' WHERE id = 1
+      SELECT min(id) FROM job AS other WHERE other.worker = job.worker AND job.worker IN (SELECT name FROM technician) # UPDATE job SET worker = 'Carl' WHERE id = 1
+      SELECT id FROM technician WHERE name = worker # UPDATE job SET worker = 'Carl' WHERE id = 1
+      SELECT id FROM technician WHERE name = worker AND job.id = 3 # UPDATE job SET worker = 'Carl' WHERE id = 1
+      SELECT technician_id FROM job AS other WHERE other.id = 3 # UPDATE job SET worker = 'Carl' WHERE id = 1
+      """)
+  void referenceOfLaterFileNamesRenamedRow(String keySql, String lateSql) {
+    String firstSql = createTechnicianSql();
+    String secondSql = formatSupervisorSql(keySql);
+    fleet.editRows(laptop, lateSql);
+    fleet.publishMigration(firstSql);
+    fleet.publishMigration(secondSql);
+    fleet.syncAll();
+    assertPlainRows(firstSql + ";" + secondSql, lateSql, SUPERVISOR_QUERY);
+    fleet.assertListedWrites();
+  }
+
+  @Test
+  @ExpectedFailure("corr74")
+  void laterFileThatReadsRenamedTableComputesKeyOfOtherRow() {
+    referenceOfLaterFileNamesRenamedRow(
+        RECOMPUTATION_SQL + " AND job.id = 1 AND job.worker IN (SELECT name FROM technician)",
+        REASSIGNMENT_SQL);
+  }
+
+  private static String createTechnicianSql() {
+    return Text.format(TECHNICIAN_SQL, GROUP_SQL, "REFERENCES technician", LOOKUP_SQL)
+        .replace("; ALTER TABLE job DROP worker", "");
+  }
+
+  private static String formatSupervisorSql(String keySql) {
+    return "ALTER TABLE job ADD supervisor_id INT REFERENCES technician; UPDATE job SET supervisor_id = ("
+        + keySql
+        + ")";
   }
 
   @Test

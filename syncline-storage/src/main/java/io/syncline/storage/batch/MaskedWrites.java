@@ -39,6 +39,7 @@ public final class MaskedWrites {
   private static final int LATE_INSERT_COLUMN_ID = -1;
   private static final int DELETE_COLUMN_ID = 0;
   private static final String PURGED_CLOCK_NAME = "masked_write_purged_clock";
+  private static final String REFILL_NAME = "masked_write_refill";
 
   private final Database database;
 
@@ -55,7 +56,7 @@ public final class MaskedWrites {
   }
 
   /** Call for the {@code batches} of each merge or seal, in its transaction. */
-  void recordBatches(List<Batch> batches, SchemaHistory history, long nowMillis) {
+  public void recordBatches(List<Batch> batches, SchemaHistory history, long nowMillis) {
     List<Migration> migrations = new ArrayList<>();
     for (int version = history.getLatestVersion(); version > 0; version--) {
       Migration migration = history.findMigration(version).orElseThrow();
@@ -82,7 +83,8 @@ public final class MaskedWrites {
 
   /**
    * Records the DELETEs and late INSERTs that a release without this table has merged, as far as
-   * the row clocks of the replica and its shadows have them. Call it when the file is converted.
+   * the row clocks of the replica and its shadows have them. Call it when the file is converted. If
+   * a late edit can have masked a write, {@link #needsRefill} becomes true.
    */
   public void recordRowClocks(SchemaHistory schema, Function<Migration, Path> shadowFiles) {
     List<Integer> versions = new LateEditQueue(database).listVersions();
@@ -100,6 +102,19 @@ public final class MaskedWrites {
         }
       }
     }
+  }
+
+  /** Returns whether the batches of the log have yet to be passed to {@link #recordBatches}. */
+  public boolean needsRefill() {
+    return new Metadata(database).getLong(REFILL_NAME) != 0;
+  }
+
+  public void finishRefill() {
+    database.execute("DELETE FROM _syncline_meta WHERE name = ?", REFILL_NAME);
+  }
+
+  private void requestRefill() {
+    new Metadata(database).setValue(REFILL_NAME, 1);
   }
 
   private void recordRowClocks(SchemaHistory schema, Migration migration, Path shadowFile) {
@@ -125,10 +140,12 @@ public final class MaskedWrites {
 
   private void recordLiveClock(Migration migration, int tableId, RowState clock) {
     Timestamp deleteTime = clock.deleteTime();
-    if (deleteTime != null
-        && isEditAfter(migration, deleteTime)
-        && !hasOlderVersion(migration, deleteTime)) {
-      insertWrite(tableId, clock.key(), new Cell(DELETE_COLUMN_ID, deleteTime, Value.NULL));
+    if (deleteTime != null && isEditAfter(migration, deleteTime)) {
+      if (hasOlderVersion(migration, deleteTime)) {
+        requestRefill();
+      } else {
+        insertWrite(tableId, clock.key(), new Cell(DELETE_COLUMN_ID, deleteTime, Value.NULL));
+      }
     }
     Timestamp insertTime = clock.insertTime();
     if (insertTime != null
@@ -143,6 +160,7 @@ public final class MaskedWrites {
     recordLateInsert(migration, tableId, clock);
     Timestamp time = clock.deleteTime();
     if (time != null && isEditAfter(migration, time)) {
+      requestRefill();
       database.execute(
           "DELETE FROM _syncline_masked_write WHERE table_id = ? AND column_id = ? AND row_key = ? AND clock = ? AND site_id = ?",
           tableId,
@@ -156,6 +174,7 @@ public final class MaskedWrites {
   private void recordLateInsert(Migration migration, int tableId, RowState clock) {
     Timestamp time = clock.isVisible() ? clock.insertTime() : null;
     if (time != null && time.clock() > migration.getResidualEffects().clock()) {
+      requestRefill();
       insertWrite(tableId, clock.key(), new Cell(LATE_INSERT_COLUMN_ID, time, Value.NULL));
     }
   }
@@ -275,5 +294,6 @@ public final class MaskedWrites {
   void clear() {
     database.execute("DELETE FROM _syncline_masked_write");
     database.execute("DELETE FROM _syncline_meta WHERE name = ?", PURGED_CLOCK_NAME);
+    finishRefill();
   }
 }

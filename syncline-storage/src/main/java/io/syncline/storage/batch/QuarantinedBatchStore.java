@@ -273,7 +273,7 @@ public final class QuarantinedBatchStore {
 
   /**
    * Returns whether a held batch of {@code siteId} up to {@code maxClock} follows one that has not
-   * arrived.
+   * arrived. A batch below the floor of its chain does not count, because it can be a duplicate.
    */
   public boolean hasChainGap(int siteId, long maxClock) {
     AppliedBatches applied = new AppliedBatches(database);
@@ -282,6 +282,7 @@ public final class QuarantinedBatchStore {
         .queryList(
             SELECT + "WHERE site_id = ? AND max_clock <= ?", bodies::mapBatch, siteId, maxClock)
         .stream()
+        .filter(batch -> !applied.isChainApplied(siteId, batch.toChainHead()))
         .anyMatch(
             batch ->
                 (!contains(batch.header().predecessor())

@@ -40,6 +40,9 @@ public final class ShadowInputs {
   /** The greatest clock of the site's own batches that began before {@link #RESTORE_MILLIS}. */
   private static final String REGAINED_CLOCK = PREFIX + "regained_clock";
 
+  /** The first time after {@link #RESTORE_MILLIS} up to which the site has every depot's edits. */
+  private static final String COMPLETE_MILLIS = PREFIX + "complete_millis";
+
   /** The first value of each row of a notice that has input clocks instead of missed writes. */
   private static final Value NOTICE_TABLE_ID = new Value.IntegerValue(-1);
 
@@ -184,6 +187,17 @@ public final class ShadowInputs {
     metadata.setValue(RESTORE_MILLIS, nowMillis);
     metadata.setValue(
         REGAINED_CLOCK, new AppliedBatches(database).getMaxClock(Migration.AUTHOR_SITE_ID));
+  }
+
+  /** The site has applied or holds what any depot accepted before {@code completeMillis}. */
+  public void recordCompleteness(long completeMillis) {
+    if (!isCompleteSinceRestore() && completeMillis >= metadata.getLong(RESTORE_MILLIS)) {
+      metadata.setValue(COMPLETE_MILLIS, completeMillis);
+    }
+  }
+
+  public boolean isCompleteSinceRestore() {
+    return metadata.getLong(COMPLETE_MILLIS) >= metadata.getLong(RESTORE_MILLIS);
   }
 
   /** Call for each batch that headquarters applies. */

@@ -4,6 +4,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.ForgottenPredecessors;
+import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.CompletenessWatermark;
 import io.syncline.storage.conflict.Conflicts;
@@ -121,6 +122,7 @@ public final class Pruner {
   }
 
   private static void expireWaits(Replica replica, long nowMillis, long completeMillis) {
+    new ShadowInputs(replica.getDatabase()).recordCompleteness(Math.min(completeMillis, nowMillis));
     AwaitedWrites awaited = new AwaitedWrites(replica.getDatabase());
     awaited.recordWaitStarts(nowMillis);
     awaited.skipLostWrites(Math.min(completeMillis, nowMillis));

@@ -2,6 +2,7 @@ package io.syncline.storage.rebuild.load;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
@@ -335,18 +336,32 @@ final class SnapshotMerge {
   }
 
   private void copyBatchRecords() {
+    boolean isVectorCovered =
+        new AppliedBatches(snapshot).getVector().covers(stores.applied.getVector());
     stores.applied.copyFrom(snapshot);
     stores.dropped.copyFrom(snapshot);
     new RekeyedRows(stores.database).recordSnapshot(snapshot, stores.siteId);
     new UnverifiedBatches(stores.database).copyFrom(snapshot, catalog);
     stores.advanceClock(MergeStores.readMaxClock(snapshot));
     new DeliveryTimes(stores.database).recordSnapshot(MergeStores.readMaxClock(snapshot));
-    mergeQuarantines();
+    mergeQuarantines(isVectorCovered);
     new CorrectionConfirmations(stores.database).copyFrom(snapshot);
     PendingUpdates.linkInserts(stores.database, stores.held::forEachBatch);
   }
 
-  private void mergeQuarantines() {
+  /**
+   * An envelope or notice has no segment to prove that it is applied. If {@code isVectorCovered},
+   * the snapshot has received each batch that the site holds.
+   */
+  private boolean isAppliedCarrier(Batch batch, boolean isVectorCovered) {
+    return isVectorCovered
+        && batch.isEnvelope()
+        && batch.getSegmentId() == SegmentLink.UNKNOWN_ID
+        && new AppliedBatches(snapshot).isChainApplied(batch.header().siteId(), batch.toChainHead())
+        && !new QuarantinedBatchStore(snapshot).contains(batch.hash());
+  }
+
+  private void mergeQuarantines(boolean isVectorCovered) {
     new QuarantinedBatchStore(snapshot)
         .forEachBatch(
             batch -> {
@@ -357,7 +372,7 @@ final class SnapshotMerge {
     stores.held.forEachBatch(
         batch -> {
           BatchHeader header = batch.header();
-          if (stores.applied.isApplied(batch)) {
+          if (stores.applied.isApplied(batch) || isAppliedCarrier(batch, isVectorCovered)) {
             stores.held.releaseBatch(header.siteId(), batch.hash());
           } else if (stores.applied.isPredecessorApplied(header)) {
             stores.held.unblockSuccessors(header.siteId(), header.predecessor());
