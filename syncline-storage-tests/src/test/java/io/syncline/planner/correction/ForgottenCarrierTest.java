@@ -22,7 +22,7 @@ class ForgottenCarrierTest {
             "CREATE TABLE job(id INTEGER PRIMARY KEY, size); CREATE TABLE memo(id INTEGER PRIMARY KEY); INSERT INTO job VALUES (1, 1)")) {
       Replica headquarters = fleet.getHeadquarters();
       Replica laptop = fleet.getReplicas().get(1);
-      fleet.enableCorrectionWaits();
+      fleet.setAwaitsCorrections(true);
       correctLateEdit(fleet, laptop, "first_total");
       List<Batch> carriers = headquarters.getSealedBatches().listBatches(0, Integer.MAX_VALUE);
       for (int index = 0; index < 70; index++) {
