@@ -25,9 +25,6 @@ final class SharedDatabase implements AutoCloseable {
   /** A later sample, or the next sync, records what one that times out has seen. */
   private static final long SAMPLE_WAIT_LIMIT_MILLIS = 500;
 
-  /** A seal stores a third copy of the values between two commit points if they exceed 32 MiB. */
-  private static final long COMMIT_POINT_BYTES = 1 << 20;
-
   /** More records than these get a commit point by their number. */
   private static final int MAX_MEASURED_RECORD_COUNT = 1_000;
 
@@ -123,7 +120,7 @@ final class SharedDatabase implements AutoCloseable {
             .getOutbox()
             .countBytesAfter(Math.max(measuredSequence, lastSequence - MAX_MEASURED_RECORD_COUNT));
     measuredSequence = lastSequence;
-    if (bytesSinceCommitPoint >= COMMIT_POINT_BYTES) {
+    if (bytesSinceCommitPoint >= Outbox.COMMIT_POINT_BYTES) {
       writer
           .getDatabase()
           .runOptionalTransaction(

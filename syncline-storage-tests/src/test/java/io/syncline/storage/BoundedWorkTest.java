@@ -12,6 +12,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.capture.DependentValueTracker;
 import io.syncline.storage.capture.Violations;
+import io.syncline.storage.merge.WriterChoice;
 import io.syncline.storage.report.ViolationReview;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockStore;
@@ -22,6 +23,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -233,6 +235,46 @@ class BoundedWorkTest {
 
     assertThat(batch.header().editCount()).isEqualTo(60_000);
     assertThat(ben.computeDigest()).isEqualTo(ana.computeDigest());
+  }
+
+  @Tag("full")
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergesHugeTransactionInACopy(boolean isRowMissing) {
+    fleet.publishMigration(
+        "CREATE TABLE photo(id INTEGER PRIMARY KEY, content BLOB); CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT)");
+    Replica ana = fleet.createReplica();
+    fleet.commitBatch(ana, "INSERT INTO job VALUES (1, 'new'), (2, 'new')");
+    Replica ben = fleet.joinFrom(ana);
+    Batch insert = fleet.commitBatch(fleet.joinFrom(ana), "INSERT INTO job VALUES (3, 'new')");
+    mergeBatches(ana, insert);
+    fleet.executeSql(ben, "UPDATE job SET state = 'lost' WHERE id = 1");
+    Batch photos =
+        fleet.commitBatch(
+            ana,
+            formatSeries(70)
+                + "INSERT INTO photo SELECT i, zeroblob(3000000) FROM series; UPDATE job SET state = 'done'");
+    fleet.executeSql(ben, "UPDATE job SET state = 'kept' WHERE id = 2");
+
+    if (isRowMissing) {
+      assertThat(mergeBatches(ben, photos).getAppliedEditCount()).isZero();
+      mergeBatches(ben, insert);
+      ben.replayBatches();
+    } else {
+      mergeBatches(ben, insert);
+      assertThat(ben.mergeBatches(List.of(photos), Map.of(7L, 9L)).getAppliedEditCount())
+          .isEqualTo(73);
+      assertThat(ben.getAppliedVector().getOffset(7)).isEqualTo(9);
+    }
+
+    assertThat(WriterChoice.findLatest(ben.getDatabase()).orElseThrow().writer()).isEqualTo("page");
+    assertThat(queryRows(ben, "SELECT state FROM job ORDER BY id"))
+        .containsExactly("'done'", "'kept'", "'done'");
+    ben.sealEdits();
+    assertThat(queryRows(ben, "SELECT count(*) FROM syncline_conflicts")).containsExactly("1");
+    assertThat(queryRows(ben, "SELECT count(*) FROM photo")).containsExactly("70");
+    assertThat(ben.getStatus().quarantinedEditCount()).isZero();
+    assertThat(queryRows(ben, "PRAGMA integrity_check")).containsExactly("'ok'");
   }
 
   private Replica createParts() {

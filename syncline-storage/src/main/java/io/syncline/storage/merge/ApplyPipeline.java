@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class ApplyPipeline implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApplyPipeline.class);
 
-  private final StagedReplayer stagedReplayer;
   private final MergeStores stores;
   private final PlanExecutor.Writers writers;
 
@@ -46,13 +45,14 @@ public final class ApplyPipeline implements AutoCloseable {
 
   public ApplyPipeline(MergeStores stores, StagedReplayer stagedReplayer) {
     this.stores = stores;
-    this.stagedReplayer = stagedReplayer;
+
     writers =
         new PlanExecutor.Writers(
             new WriterSelector(stores, stores.writerMode),
             new PageWriter(stores.database.getFile(), stores.clock, stores.executors.compute()),
             new TransactionSizer(),
-            new PageCommitSizer(stores.scheduler.getWalManager().getBound()));
+            new PageCommitSizer(stores.scheduler.getWalManager().getBound()),
+            stagedReplayer);
   }
 
   public long getMaxEditCount() {
@@ -162,7 +162,7 @@ public final class ApplyPipeline implements AutoCloseable {
       throw new MissingRowException(); // The copy's writer checks no rows.
     }
     Optional<MergeResult> staged =
-        stagedReplayer.tryReplay(stores, () -> scheduleStillHeld(step, rows).batches());
+        writers.stagedReplayer().tryReplay(stores, () -> scheduleStillHeld(step, rows).batches());
     staged.ifPresent(result::addResult);
     return staged.isPresent();
   }

@@ -16,6 +16,7 @@ import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.schema.MaskedIndexes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -47,7 +48,8 @@ final class PlanExecutor {
       WriterSelector selector,
       PageWriter pageWriter,
       TransactionSizer sizer,
-      PageCommitSizer pageSizer) {}
+      PageCommitSizer pageSizer,
+      ApplyPipeline.StagedReplayer stagedReplayer) {}
 
   /** How an attempt with the page writer ended. */
   private sealed interface PageOutcome {
@@ -228,7 +230,50 @@ final class PlanExecutor {
   }
 
   private void mergeWithSql(MergePlan plan, String reason) {
-    plan.forEachPart(writers.sizer::countFittingBatches, part -> mergeOrSplit(part, reason));
+    plan.forEachPart(
+        writers.sizer::countFittingBatches,
+        part -> {
+          if (!tryMergeInCopy(part)) {
+            mergeOrSplit(part, reason);
+          }
+        });
+  }
+
+  /**
+   * Returns false, changing nothing, unless it has committed a large unit without a long write
+   * lock.
+   */
+  private boolean tryMergeInCopy(MergePlan part) {
+    List<Batch> batches = part.batches();
+    if (part.canSplit()
+        || !part.listBlockedBatches().isEmpty()
+        || !writers.selector.isCopyPreferred(batches)) {
+      return false;
+    } else if (rows.needsRowCheck(batches)) {
+      throw new MissingRowException(); // The copy's writer checks no rows.
+    }
+    updateUnsealedIndex();
+    stores.scheduler.getWalManager().limitSize(Batch.countEdits(batches) / EDITS_PER_FRAME);
+    Optional<MergeResult> staged =
+        writers.stagedReplayer.tryReplay(
+            stores,
+            () -> {
+              List<Batch> applicable = revalidator.apply(part).listApplicableBatches();
+              if (applicable.size() != batches.size() || !rows.listLostRows(batches).isEmpty()) {
+                throw new PageWriteAbortedException(
+                    "a batch is no longer applicable, or updates a lost row");
+              }
+              return applicable;
+            });
+    if (staged.isEmpty()) {
+      return false;
+    }
+    rows.recordCommit(batches);
+    WriterChoice choice = WriterChoice.ofPageWriter("one large transaction was merged in a copy");
+    staged.get().setWriterChoice(choice);
+    result.addResult(staged.get());
+    runTransaction(part, transaction -> choice.storeChoice(stores.metadata));
+    return true;
   }
 
   /**

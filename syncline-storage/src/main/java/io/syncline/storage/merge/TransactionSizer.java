@@ -39,7 +39,7 @@ final class TransactionSizer {
     }
   }
 
-  private static long estimateCost(Batch batch) {
+  static long estimateCost(Batch batch) {
     return batch.header().editCount() + batch.header().decodedByteCount() / BYTES_PER_EDIT;
   }
 }

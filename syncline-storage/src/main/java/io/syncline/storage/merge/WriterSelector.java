@@ -2,6 +2,7 @@ package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Catalog;
+import io.syncline.pages.wal.WalBound;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +14,14 @@ final class WriterSelector {
 
   /** The edits of one call, after which the site can seal and push again. */
   private static final long MAX_SQL_EDIT_COUNT = 100_000;
+
+  /**
+   * The SQL writer holds the write lock for about a second at this {@link TransactionSizer} cost.
+   */
+  private static final long MIN_COPIED_COST = 200_000;
+
+  /** For the copy, the WAL and the growth of the database. */
+  private static final int COPY_SPACE_FACTOR = 3;
 
   private final MergeStores stores;
   private final WriterMode mode;
@@ -45,6 +54,26 @@ final class WriterSelector {
       return Optional.of("one transaction is too large to plan in memory");
     }
     return findTableWithLocalTrigger(batches).map(name -> "table " + name + " has a local trigger");
+  }
+
+  /**
+   * Returns whether a unit that the page writer cannot plan should be merged in a copy of the
+   * replica. Its commit rewrites whole tables, for which a bounded WAL has no room. A save to a
+   * table with a local trigger would abort it.
+   */
+  boolean isCopyPreferred(List<Batch> unit) {
+    if (unit.stream().mapToLong(TransactionSizer::estimateCost).sum() < MIN_COPIED_COST
+        || mode == WriterMode.SQL
+        || stores.database.isInTransaction()
+        || !stores.scheduler.getWalManager().getBound().equals(WalBound.NONE)
+        || findTableWithLocalTrigger(unit).isPresent()) {
+      return false;
+    }
+    long byteCount =
+        stores.database.queryLong("PRAGMA page_count")
+                * stores.database.queryLong("PRAGMA page_size")
+            + unit.stream().mapToLong(batch -> batch.header().decodedByteCount()).sum();
+    return stores.database.getFile().toFile().getUsableSpace() > COPY_SPACE_FACTOR * byteCount;
   }
 
   private Optional<String> findTableWithLocalTrigger(List<Batch> batches) {

@@ -93,6 +93,10 @@ final class CommitPoints {
         clock);
   }
 
+  long getLastSequence() {
+    return database.queryLong("SELECT max(sequence) FROM _syncline_commit_point");
+  }
+
   long getLastClock() {
     return database.queryLong("SELECT clock FROM _syncline_commit_point ORDER BY sequence DESC");
   }

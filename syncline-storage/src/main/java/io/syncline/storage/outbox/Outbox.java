@@ -50,6 +50,11 @@ public final class Outbox {
   /** Bounds the time of {@link #countPendingEdits}, which applications poll. */
   private static final int MAX_EXAMINED_RECORD_COUNT = 5_000;
 
+  /** A seal stores a third copy of the values between two commit points if they exceed 32 MiB. */
+  public static final long COMMIT_POINT_BYTES = 1 << 20;
+
+  private static final long COMMIT_POINT_RECORD_COUNT = 20_000;
+
   /** Fewer records are reconciled within a short transaction. */
   private static final long MIN_PREPARED_RECORD_COUNT = 50_000;
 
@@ -151,6 +156,19 @@ public final class Outbox {
    */
   public void checkpointEditCount() {
     new EditCountCheckpoint(database).advanceCheckpoint();
+  }
+
+  /**
+   * Records a commit point if enough for one batch follows the last one. A plain client records
+   * none, so its offline edits would form one batch, which every site must merge in one step. Never
+   * waits for the write lock. Call it outside a transaction.
+   */
+  public void recordDueCommitPoint() {
+    long sequence = commitPoints.getLastSequence();
+    if (countRecordsAfter(sequence) >= COMMIT_POINT_RECORD_COUNT
+        || countBytesAfter(sequence) >= COMMIT_POINT_BYTES) {
+      database.runOptionalTransaction(() -> database.execute(RECORD_COMMIT_POINT_SQL));
+    }
   }
 
   /** Returns the uncorrected wall time of the earliest unsealed write, or 0. */

@@ -263,6 +263,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
               replica.getOutbox().tryRecordClockSample();
               replica.getOutbox().refreshClockReading();
               replica.getOutbox().tryBackUpRecords();
+              replica.getOutbox().recordDueCommitPoint();
             })
         .handle(
             (unused, storageFailure) -> {

@@ -86,7 +86,7 @@ final class StagedLoad {
       try {
         return Optional.of(live.scheduler.getWalManager().callBeforeCheckpoint(load::loadSnapshot));
       } catch (PageWriteAbortedException e) {
-        LOGGER.warn("cannot load the snapshot outside the write lock: {}", e.getMessage());
+        LOGGER.warn("cannot load the snapshot or merge outside the write lock: {}", e.getMessage());
         if (!load.hasConflictingSave && !load.isOutdated()) {
           break;
         }

@@ -15,8 +15,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Replays a {@code BatchGroup} that no short transaction can commit. Any state inside it can show a
- * losing value, so it applies to a copy of the replica, which one commit then installs.
+ * Applies a unit of batches that no short transaction can commit. No state inside it may show, so
+ * it applies to a copy of the replica, which one commit then installs.
  */
 public final class StagedReplay {
   private StagedReplay() {}
