@@ -1,6 +1,9 @@
 package io.syncline.storage;
 
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
@@ -29,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +55,7 @@ final class SnapshotCrossCheck {
   private static final int ROWS_PER_TRANSACTION = 32;
   private static final long TARGET_TRANSACTION_BYTES = 8 << 20;
   private static final int MAX_ROW_COUNT = 10_000;
+  private static final int MAX_RETAINED_KEY_BYTES = 512;
 
   /** A reference to a spilled value takes about this much heap. */
   private static final int MIN_SPILLED_VALUE_BYTES = 256;
@@ -67,6 +72,12 @@ final class SnapshotCrossCheck {
 
   /** False in the transaction of a migration, whose tables no other connection can read. */
   private boolean areRowsCommitted;
+
+  /**
+   * The keys in {@link #disputesByRow} and {@link #missingRows} that {@link #abbreviateRow} has
+   * replaced.
+   */
+  private final Map<RowReference, Value> longKeys = new HashMap<>();
 
   /** The rows that a depot should check against its log. */
   private final Map<RowReference, SpooledDisputes> disputesByRow = new TreeMap<>();
@@ -242,9 +253,11 @@ final class SnapshotCrossCheck {
               && !snapshotStates.containsRow(snapshotTable, row.key())
               && (other.isVisible() || other.deleteTime() == null)) {
             missingRows.put(
-                row,
-                new SpooledRow(state.withCells(List.of()), new SpooledCells(state.cells(), spool)));
-            disputesByRow.put(row, spoolDisputes(List.of()));
+                abbreviateRow(row),
+                new SpooledRow(
+                    replaceKey(state, RowKey.MINIMUM, List.of()),
+                    new SpooledCells(state.cells(), spool)));
+            putDisputes(row, List.of());
           } else if (state.isVisible() && other.isVisible()) {
             compareCells(row, state, other, states.findUnsealedEdits(row), history);
           }
@@ -298,8 +311,39 @@ final class SnapshotCrossCheck {
       }
     }
     if (isRowDisputed) {
-      disputesByRow.put(row, spoolDisputes(disputes));
+      putDisputes(row, disputes);
     }
+  }
+
+  private void putDisputes(RowReference row, List<Dispute> disputes) {
+    RowReference abbreviated = abbreviateRow(row);
+    disputesByRow.put(abbreviated, spoolDisputes(disputes));
+    if (!abbreviated.equals(row)) {
+      longKeys.put(abbreviated, spool.addValue(Value.ofBlob(row.key().getBytes())));
+    }
+  }
+
+  /** Replaces the end of a long key by the key's hash. */
+  private static RowReference abbreviateRow(RowReference row) {
+    byte[] key = row.key().getBytes();
+    if (key.length <= MAX_RETAINED_KEY_BYTES) {
+      return row;
+    }
+    ByteWriter abbreviated = new ByteWriter();
+    abbreviated.writeBytes(key, 0, MAX_RETAINED_KEY_BYTES);
+    abbreviated.writeBytes(Hash.compute(key).toBytes());
+    return new RowReference(row.tableId(), RowKey.fromBytes(abbreviated.toByteArray()));
+  }
+
+  private RowReference expandRow(RowReference abbreviated) {
+    return longKeys.get(abbreviated) instanceof Value.BytesValue key
+        ? new RowReference(abbreviated.tableId(), RowKey.fromBytes(key.getBytes()))
+        : abbreviated;
+  }
+
+  private static RowState replaceKey(RowState row, RowKey key, List<Cell> cells) {
+    return new RowState(
+        key, row.insertTime(), row.deleteTime(), cells, row.insertReplacedTime(), row.deletedRow());
   }
 
   private SpooledDisputes spoolDisputes(List<Dispute> disputes) {
@@ -360,14 +404,14 @@ final class SnapshotCrossCheck {
   }
 
   private void holdValues(RowReference row) {
-    SpooledRow missingRow = missingRows.get(row);
+    SpooledRow missingRow = missingRows.get(abbreviateRow(row));
     if (missingRow != null) {
       new DisputedValueStore(database)
           .holdRow(
               catalog.getTable(row.tableId()),
-              missingRow.stateWithoutCells.withCells(missingRow.cells.readCells()));
+              replaceKey(missingRow.stateWithoutCells, row.key(), missingRow.cells.readCells()));
     }
-    SpooledDisputes disputes = Objects.requireNonNull(disputesByRow.get(row));
+    SpooledDisputes disputes = Objects.requireNonNull(disputesByRow.get(abbreviateRow(row)));
     Iterator<Cell> replacements = disputes.replacements.readCells().iterator();
     for (Cell cell : disputes.ownCells.readCells()) {
       new DisputedValueStore(database)
@@ -399,7 +443,8 @@ final class SnapshotCrossCheck {
     List<Value> heldValues = new DisputedValueStore(database).restoreValues(loaded).values();
     List<Value> values = loaded.values() == null ? null : new ArrayList<>(loaded.values());
     for (int columnId :
-        Objects.requireNonNull(disputesByRow.get(row)).restoredColumnIds.stream().toArray()) {
+        Objects.requireNonNull(disputesByRow.get(abbreviateRow(row))).restoredColumnIds.stream()
+            .toArray()) {
       int index = table.getCellColumns().indexOf(table.getColumn(columnId));
       if (values != null && heldValues != null) {
         values.set(index, heldValues.get(index));
@@ -415,7 +460,11 @@ final class SnapshotCrossCheck {
   private void forEachRowGroup(Consumer<List<RowReference>> consumer) {
     List<RowReference> rows = List.copyOf(disputesByRow.keySet());
     for (int start = 0; start < rows.size(); start += ROWS_PER_TRANSACTION) {
-      consumer.accept(rows.subList(start, Math.min(rows.size(), start + ROWS_PER_TRANSACTION)));
+      consumer.accept(
+          rows.subList(start, Math.min(rows.size(), start + ROWS_PER_TRANSACTION)).stream()
+              .map(this::expandRow)
+              .sorted()
+              .toList());
     }
   }
 }

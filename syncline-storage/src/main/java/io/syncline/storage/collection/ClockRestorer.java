@@ -13,7 +13,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ClockRestorer {
   private final GarbageCollectionHorizon horizon;
   private final Map<Integer, Long> appliedClocks;
-  private final Set<Delete> heldDeletes;
+  private final Predicate<Delete> isHeldDelete;
   private final int maxCollectedVersion;
 
   /** One DELETE of one row. */
@@ -39,17 +38,17 @@ final class ClockRestorer {
   /**
    * Takes the greatest applied clock of each site.
    *
-   * @param heldDeletes those of the batches that await the clocks
+   * @param isHeldDelete tests for the DELETEs of the batches that await the clocks
    * @param maxCollectedVersion the greatest schema version that a collected write can have
    */
   ClockRestorer(
       GarbageCollectionHorizon horizon,
       Map<Integer, Long> appliedClocks,
-      Set<Delete> heldDeletes,
+      Predicate<Delete> isHeldDelete,
       int maxCollectedVersion) {
     this.horizon = horizon;
     this.appliedClocks = appliedClocks;
-    this.heldDeletes = heldDeletes;
+    this.isHeldDelete = isHeldDelete;
     this.maxCollectedVersion = maxCollectedVersion;
   }
 
@@ -150,7 +149,7 @@ final class ClockRestorer {
     Timestamp deleteTime = joined.deleteTime();
     if (!local.isVisible() || deleteTime == null) {
       return joined;
-    } else if (heldDeletes.contains(new Delete(table.getId(), local.key(), deleteTime))) {
+    } else if (isHeldDelete.test(new Delete(table.getId(), local.key(), deleteTime))) {
       // A DELETE that the clock already has would not reset the columns that it precedes.
       return new RowState(
           local.key(),

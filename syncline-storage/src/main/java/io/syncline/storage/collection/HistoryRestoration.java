@@ -90,7 +90,7 @@ public final class HistoryRestoration {
 
   private VersionVector sourceVector = new VersionVector();
 
-  private final Map<ClockRestorer.Delete, Batch> heldDeletes = new HashMap<>();
+  private final HeldDeletes heldDeletes;
 
   /** The rows of the last query, and whether the table had each. */
   private final Map<RowReference, Boolean> queriedRows = new LinkedHashMap<>();
@@ -184,6 +184,7 @@ public final class HistoryRestoration {
     this.outbox = outbox;
     held = new QuarantinedBatchStore(database);
     cuts = new CollectionCuts(database);
+    heldDeletes = new HeldDeletes(database);
     inserts = new RevivingInserts(database, schema.getVersion());
   }
 
@@ -297,7 +298,6 @@ public final class HistoryRestoration {
       held.recordRestoration(batch.hash(), true);
       held.setRequiredClocks(batch.hash(), requiredClocks.getOrDefault(batch.hash(), Map.of()));
     }
-    heldDeletes.values().removeIf(batch -> !batches.containsBatch(batch));
   }
 
   private List<Batch> listUndecidedBatches() {
@@ -393,6 +393,9 @@ public final class HistoryRestoration {
           ? Outcome.COMPLETE
           : source.holdsLateBatch() ? Outcome.SOURCE_COLLECTED : Outcome.SOURCE_MERGED;
     }
+    if (selection == null) {
+      heldDeletes.prepareTable();
+    }
     selection = current;
     isPassFinished = false;
     remainingRows.putAll(undecidedRows);
@@ -439,7 +442,8 @@ public final class HistoryRestoration {
     columnIds.set(0, change.insertTime() != null || change.deleteTime() != null);
     change.cells().forEach(cell -> columnIds.set(cell.columnId()));
     if (change.deleteTime() != null) {
-      heldDeletes.put(new ClockRestorer.Delete(tableId, change.key(), change.deleteTime()), batch);
+      heldDeletes.addDelete(
+          new ClockRestorer.Delete(tableId, change.key(), change.deleteTime()), batch);
     }
   }
 
@@ -552,13 +556,14 @@ public final class HistoryRestoration {
 
     Map<Integer, Long> appliedClocks = new AppliedBatches(database).getMaxClocks();
     int maxCollectedVersion = findMaxCollectedVersion();
+    LateBatches batches = selection.batches;
     ClockRestorer restorer =
         new ClockRestorer(
             GarbageCollectionHorizon.readHorizon(database),
             appliedClocks,
-            heldDeletes.keySet(),
+            delete -> heldDeletes.containsDelete(delete, batches),
             maxCollectedVersion);
-    LateBatches batches = selection.batches;
+
     Catalog sourceCatalog =
         schema.findMigration(selection.sourceVersion).orElseThrow().getCatalog();
     Map<Integer, DroppedClocks> droppedClocksByTableId = new HashMap<>();
@@ -695,7 +700,7 @@ public final class HistoryRestoration {
     unreadBatches.clear();
     unreadChunks.clear();
     remainingRows.clear();
-    heldDeletes.clear();
+
     undecidedRecords.clear();
     awaitedVectors.clear();
     undecidedRows.clear();

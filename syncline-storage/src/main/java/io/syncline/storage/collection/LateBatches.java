@@ -33,7 +33,11 @@ final class LateBatches {
   }
 
   boolean containsBatch(Batch batch) {
-    return batches.containsKey(batch.hash());
+    return containsHash(batch.hash());
+  }
+
+  boolean containsHash(Hash hash) {
+    return batches.containsKey(hash);
   }
 
   Collection<Batch> getBatches() {

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -144,20 +145,37 @@ public final class Differences {
         row.key().getBytes());
   }
 
-  /** Returns the unresolved and the suspected rows of the live tables. */
-  public List<RowReference> listUnresolved(Catalog catalog) {
-    return listRows(catalog.getLiveTables(), -1, 0);
+  /** Returns the unresolved and the suspected rows of the live tables after {@code previousRow}. */
+  public DifferencePage readUnresolved(Catalog catalog, RowReference previousRow) {
+    return DifferencePage.readPage(database, -1, 0, previousRow)
+        .selectRows(createRowFilter(catalog.getLiveTables()));
   }
 
-  /** Returns the other site of each unresolved row, and an empty name for each suspected row. */
-  public Map<RowReference, String> readUnresolvedSiteNames() {
+  /**
+   * Returns up to {@code maxCount} rows of the live tables: the suspected ones, then the
+   * unresolved.
+   */
+  public List<RowReference> listFirstUnresolved(Catalog catalog, int maxCount) {
+    return Stream.concat(
+            DifferencePage.streamRows(database, -1), DifferencePage.streamRows(database, 0))
+        .filter(createRowFilter(catalog.getLiveTables()))
+        .limit(maxCount)
+        .toList();
+  }
+
+  /**
+   * Returns the other site of each of {@code rows} that is unresolved, or an empty name if it is
+   * suspected.
+   */
+  public Map<RowReference, String> readUnresolvedSiteNames(List<RowReference> rows) {
     Map<RowReference, String> names = new HashMap<>();
-    database.forEachRow(
-        "SELECT table_id, row_key, iif(repaired_millis = 0, other_site, '') FROM _syncline_difference WHERE repaired_millis IN (-1, 0)",
-        row ->
-            names.put(
-                new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))),
-                row.getString(2)));
+    for (RowReference row : rows) {
+      database.forEachRow(
+          "SELECT iif(repaired_millis = 0, other_site, '') FROM _syncline_difference WHERE repaired_millis IN (-1, 0) AND table_id = ? AND row_key = ?",
+          found -> names.put(row, found.getString(0)),
+          row.tableId(),
+          row.key().getBytes());
+    }
     return names;
   }
 
@@ -186,23 +204,23 @@ public final class Differences {
   }
 
   /** Omits the partitions that the site has left, whose rows no comparison can resolve. */
-  private List<RowReference> listRows(
-      List<Table> tables, long minRepairedMillis, long maxRepairedMillis) {
+  private Predicate<RowReference> createRowFilter(List<Table> tables) {
     Map<Integer, Table> tablesById =
         tables.stream().collect(Collectors.toMap(Table::getId, table -> table));
     Subscription subscription = new PartitionStore(database).getSubscription();
-    return database
-        .queryList(
-            "SELECT table_id, row_key FROM _syncline_difference WHERE repaired_millis BETWEEN ? AND ?",
-            row -> new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))),
-            minRepairedMillis,
-            maxRepairedMillis)
-        .stream()
-        .filter(
-            row ->
-                tablesById.containsKey(row.tableId())
-                    && subscription.containsRow(tablesById.get(row.tableId()), row.key()))
-        .toList();
+    return row ->
+        tablesById.containsKey(row.tableId())
+            && subscription.containsRow(tablesById.get(row.tableId()), row.key());
+  }
+
+  private record RowSummary(RowReference firstRow, long rowCount) {}
+
+  /** Returns empty if no row of {@code tables} has {@code state} as its {@code repaired_millis}. */
+  private Optional<RowSummary> summarizeRows(List<Table> tables, long state) {
+    return DifferencePage.streamRows(database, state)
+        .filter(createRowFilter(tables))
+        .map(row -> new RowSummary(row, 1))
+        .reduce((first, next) -> new RowSummary(first.firstRow, first.rowCount + next.rowCount));
   }
 
   /** Describes the unresolved differences, with the remedy. */
@@ -216,43 +234,37 @@ public final class Differences {
   }
 
   private Optional<String> describeHeldRows(Catalog catalog) {
-    List<RowReference> rows = listRows(catalog.getLiveTables(), HELD_ROW_STATE, HELD_ROW_STATE);
-    return rows.stream()
-        .findFirst()
+    return summarizeRows(catalog.getLiveTables(), HELD_ROW_STATE)
         .map(
-            first ->
+            summary ->
                 Text.format(
                     "a snapshot has replaced this site's values in %s (first in table %s at key %.200s) without a later edit; see the view syncline_differences, then run 'syncline compare DIR --keep site' to send them as edits, or '--keep depot'",
-                    formatRowCount(rows.size()),
-                    catalog.getTable(first.tableId()).getName(),
-                    first.key()));
+                    formatRowCount(summary.rowCount),
+                    catalog.getTable(summary.firstRow.tableId()).getName(),
+                    summary.firstRow.key()));
   }
 
   private Optional<String> describeHeldRowsOfDroppedTables(Catalog catalog) {
     List<Table> droppedTables = catalog.getTables().stream().filter(Table::isDropped).toList();
-    List<RowReference> rows = listRows(droppedTables, HELD_ROW_STATE, HELD_ROW_STATE);
-    return rows.stream()
-        .findFirst()
+    return summarizeRows(droppedTables, HELD_ROW_STATE)
         .map(
-            first ->
+            summary ->
                 Text.format(
                     "a snapshot has replaced this site's values in %s (first in table %s at key %.200s), and a migration has since changed that table's key or dropped it; write the values that you need from the view syncline_differences, then run 'syncline compare DIR --keep depot'",
-                    formatRowCount(rows.size()),
-                    catalog.getTable(first.tableId()).getName(),
-                    first.key()));
+                    formatRowCount(summary.rowCount),
+                    catalog.getTable(summary.firstRow.tableId()).getName(),
+                    summary.firstRow.key()));
   }
 
   private Optional<String> describeDifferingRows(Catalog catalog) {
-    List<RowReference> rows = listRows(catalog.getLiveTables(), 0, 0);
-    return rows.stream()
-        .findFirst()
+    return summarizeRows(catalog.getLiveTables(), 0)
         .map(
-            first ->
+            summary ->
                 Text.format(
                     "this site differs from a depot in %s (first in table %s at key %.200s), and no log or other site shows which is right; see the view syncline_differences, then run 'syncline compare DIR --keep site' or '--keep depot', with --depot and the address of its other_site",
-                    formatRowCount(rows.size()),
-                    catalog.getTable(first.tableId()).getName(),
-                    first.key()));
+                    formatRowCount(summary.rowCount),
+                    catalog.getTable(summary.firstRow.tableId()).getName(),
+                    summary.firstRow.key()));
   }
 
   /** Describes the repairs at or after {@code sinceMillis}, and those whose values are held. */

@@ -4,7 +4,6 @@ import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
-import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
@@ -30,7 +29,10 @@ public final class DisputedValueStore {
   public static final String SNAPSHOT_NAME = "a snapshot";
 
   /** Such a record has the encoded value in {@code site_row}, and an entry in {@code other_row}. */
-  private static final String RECORDS_SQL = "FROM _syncline_difference WHERE repaired_millis = -2";
+  private static final long RECORD_STATE = -2;
+
+  private static final String RECORDS_SQL =
+      "FROM _syncline_difference WHERE repaired_millis = " + RECORD_STATE;
 
   private static final String ROW_RECORDS_SQL = RECORDS_SQL + " AND table_id = ? AND row_key = ?";
 
@@ -184,19 +186,10 @@ public final class DisputedValueStore {
     return database.queryLong("SELECT 1 " + RECORDS_SQL + " LIMIT 1") == 0;
   }
 
-  /** Returns the rows of live tables that have held values. */
-  public List<RowReference> listRows(Catalog catalog) {
-    return listRows(catalog, /* isTableDropped= */ false);
-  }
-
-  private List<RowReference> listRows(Catalog catalog, boolean isTableDropped) {
-    return database
-        .queryList(
-            "SELECT DISTINCT table_id, row_key " + RECORDS_SQL,
-            row -> new RowReference(row.getInt(0), RowKey.fromBytes(row.getBytes(1))))
-        .stream()
-        .filter(row -> catalog.getTable(row.tableId()).isDropped() == isTableDropped)
-        .toList();
+  /** Returns the rows of live tables after {@code previousRow} that have held values. */
+  public DifferencePage readRows(Catalog catalog, RowReference previousRow) {
+    return DifferencePage.readPage(database, RECORD_STATE, RECORD_STATE, previousRow)
+        .selectRows(row -> !catalog.getTable(row.tableId()).isDropped());
   }
 
   /**
@@ -304,7 +297,9 @@ public final class DisputedValueStore {
 
   /** Releases the values of each table that a migration has dropped, or replaced for a new key. */
   public void releaseDroppedTables(Catalog catalog, long nowMillis) {
-    listRows(catalog, /* isTableDropped= */ true).forEach(row -> releaseValues(row, nowMillis));
+    DifferencePage.streamRows(database, RECORD_STATE)
+        .filter(row -> catalog.getTable(row.tableId()).isDropped())
+        .forEach(row -> releaseValues(row, nowMillis));
   }
 
   private List<Entry> listEntries(RowReference row) {

@@ -2,6 +2,7 @@ package io.syncline.sync.integrity;
 
 import io.syncline.core.codec.MalformedDataException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.sync.control.DepotInfo;
@@ -20,6 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the suspect rows, each due part, the {@link PendingRanges} and the {@link RepairedRows}.
@@ -77,12 +79,32 @@ final class ComparisonRun {
     return comparedByteCount;
   }
 
-  /** Fails with {@link PostponedException} if the first depot stops answering. */
-  CompletableFuture<Void> start(Set<RowReference> suspectRows, boolean isPartDue) {
+  /**
+   * Compares {@code suspectRows}, and then the unresolved rows after {@code lastRow} unless it is
+   * null. Fails with {@link PostponedException} if the first depot stops answering.
+   */
+  CompletableFuture<Void> start(
+      Set<RowReference> suspectRows, @Nullable RowReference lastRow, boolean isPartDue) {
     Futures.handleOutcome(
-        reconcileRows(suspectRows, depots), unused -> continueRun(isPartDue), this::handleFailure);
+        reconcilePages(suspectRows, lastRow),
+        unused -> continueRun(isPartDue),
+        this::handleFailure);
     return end.whenComplete(
         (unused, failure) -> connections.values().forEach(ComparisonConnection::close));
+  }
+
+  private CompletableFuture<Void> reconcilePages(
+      Set<RowReference> rows, @Nullable RowReference lastRow) {
+    CompletableFuture<Void> work = reconcileRows(rows, depots);
+    return lastRow == null
+        ? work
+        : work.thenCompose(
+                unused ->
+                    reader.submit(
+                        replica ->
+                            new Differences(replica.getDatabase())
+                                .readUnresolved(replica.getSchema().getCatalog(), lastRow)))
+            .thenCompose(page -> reconcilePages(new TreeSet<>(page.rows()), page.lastRow()));
   }
 
   void cancel() {

@@ -5,6 +5,7 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.DifferencePage;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.DisputedValueStore;
 import io.syncline.storage.integrity.ExcludedRowHashes;
@@ -30,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -274,7 +274,7 @@ public final class ContentComparer {
       List<Address> depots,
       Resolution resolution,
       boolean awaitsMerge,
-      Set<RowReference> rows,
+      DifferencePage firstPage,
       boolean isPartDue) {
     pendingRanges.setDepots(requiredDepots);
     ComparisonRun started =
@@ -292,11 +292,12 @@ public final class ContentComparer {
     if (isClosed) {
       started.cancel();
     }
+    Set<RowReference> rows = new TreeSet<>(firstPage.rows());
     rows.addAll(suspectRows);
     suspectRows.clear();
     long initialRepairCount = writer.getRepairedRowCount();
     return CompletableFuture.completedFuture(rows)
-        .thenCompose(unused -> started.start(rows, isPartDue))
+        .thenCompose(unused -> started.start(rows, firstPage.lastRow(), isPartDue))
         .handle((unused, failure) -> findPostponement(failure))
         .thenCompose(
             postponement -> resolveHeldValues(resolution).thenApply(unused -> postponement))
@@ -341,17 +342,21 @@ public final class ContentComparer {
   }
 
   /** Each poll repeats these, so that a listing ends soon after the other site's repair. */
-  private static Set<RowReference> readFirstUnresolvedRows(Replica replica) {
-    return new Differences(replica.getDatabase())
-        .listUnresolved(replica.getSchema().getCatalog()).stream()
-            .limit(replica.getSchema().findDrift().isEmpty() ? MAX_POLLED_ROW_COUNT : 0)
-            .collect(Collectors.toCollection(TreeSet::new));
+  private static DifferencePage readFirstUnresolvedRows(Replica replica) {
+    return new DifferencePage(
+        new Differences(replica.getDatabase())
+            .listFirstUnresolved(
+                replica.getSchema().getCatalog(),
+                replica.getSchema().findDrift().isEmpty() ? MAX_POLLED_ROW_COUNT : 0),
+        null);
   }
 
-  private Set<RowReference> readSuspectRows(Replica replica) {
+  private DifferencePage readSuspectRows(Replica replica) {
     Database database = replica.getDatabase();
     Catalog catalog = replica.getSchema().getCatalog();
-    Set<RowReference> rows = new TreeSet<>(new Differences(database).listUnresolved(catalog));
+    DifferencePage page = new Differences(database).readUnresolved(catalog, DifferencePage.START);
+    Set<RowReference> rows = new TreeSet<>(page.rows());
+
     try {
       if (replica.getSchema().findDrift().isEmpty()) {
         rows.addAll(
@@ -360,7 +365,7 @@ public final class ContentComparer {
     } catch (MalformedDataException e) {
       schedule.requestFullPass(); // The pass discards and restores corrupt row clocks.
     }
-    return rows;
+    return new DifferencePage(List.copyOf(rows), page.lastRow());
   }
 
   private static Optional<String> findPostponement(@Nullable Throwable failure) {

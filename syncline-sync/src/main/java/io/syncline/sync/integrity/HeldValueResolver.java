@@ -2,6 +2,7 @@ package io.syncline.sync.integrity;
 
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.DifferencePage;
 import io.syncline.storage.integrity.DisputedValueStore;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.RowRepair;
@@ -17,32 +18,37 @@ import java.util.concurrent.CompletableFuture;
 record HeldValueResolver(
     StorageWorker<Replica> reader, RepairWriter writer, Resolution resolution) {
   CompletableFuture<Void> resolveRows() {
+    return resolveRowsAfter(DifferencePage.START);
+  }
+
+  private CompletableFuture<Void> resolveRowsAfter(RowReference previousRow) {
     return reader
-        .submit(this::listDueRows)
+        .submit(replica -> readDueRows(replica, previousRow))
         .thenCompose(
-            rows -> {
+            page -> {
+              RowReference lastRow = page.lastRow();
               CompletableFuture<Void> work =
-                  resolution == Resolution.KEEP_DEPOT
+                  resolution == Resolution.KEEP_DEPOT && previousRow.equals(DifferencePage.START)
                       ? writer.releaseDroppedTables()
                       : CompletableFuture.completedFuture(null);
-              for (RowReference row : rows) {
+              for (RowReference row : page.rows()) {
                 work = work.thenCompose(unused -> resolveRow(row));
               }
-              return work;
+              return lastRow == null ? work : work.thenCompose(unused -> resolveRowsAfter(lastRow));
             });
   }
 
-  private List<RowReference> listDueRows(Replica replica) {
+  private DifferencePage readDueRows(Replica replica, RowReference previousRow) {
     DisputedValueStore heldValues = new DisputedValueStore(replica.getDatabase());
     if (!replica.getSchema().findDrift().isEmpty()) {
-      return List.of();
+      return new DifferencePage(List.of(), null);
     }
-    return heldValues.listRows(replica.getSchema().getCatalog()).stream()
-        .filter(
+    return heldValues
+        .readRows(replica.getSchema().getCatalog(), previousRow)
+        .selectRows(
             row ->
                 chooseAction(replica, row) != RowRepair.Action.REVIEW_HELD
-                    || !heldValues.isListingCurrent(readVersion(replica, row)))
-        .toList();
+                    || !heldValues.isListingCurrent(readVersion(replica, row)));
   }
 
   private CompletableFuture<Void> resolveRow(RowReference row) {

@@ -352,7 +352,8 @@ final class RowReconciler {
     return new LocalRows(
         versions,
         consumedCount,
-        new Differences(database).readUnresolvedSiteNames(),
+        new Differences(database)
+            .readUnresolvedSiteNames(versions.stream().map(RowVersion::getReference).toList()),
         new VersionedRequest(request.setRows(encoded).build(), applied));
   }
 }
