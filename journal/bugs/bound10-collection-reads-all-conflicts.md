@@ -5,4 +5,4 @@
 - **Cause.** `CollectionFilter` loaded the keys of all conflicts of the table for each step of 341 KiB, under the write lock.
 - **Fix.** `ProtectedKeys` reads pages of the step's own key range.
 - **Cost.** None.
-- **Tests.** `BoundedWorkTest.collectionStepReadsOnlyTheConflictsOfItsKeys` counts instructions: 0.4 million, against 8 million before. It replaces a script that summed waiting times.
+- **Tests.** `BoundedWorkTest.collectionStepReadsOnlyTheConflictsOfItsKeys` counts instructions: 0.4 million, against 8 million before. It replaced a script that summed waiting times.

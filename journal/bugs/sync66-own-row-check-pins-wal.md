@@ -9,4 +9,4 @@
 - **Not done.** The storm was not repeated. A longer wait for readers was rejected, because an application's report would then delay sync.
   After such a report, a save can still copy the frames that it had kept in the WAL (jdbc62).
 - **Cost.** The count in the warning can mix states, until the next check.
-- **Tests.** `BoundedWorkTest.checkOfOwnRowsLetsTheWalRestart`.
+- **Tests.** `BoundedWorkTest.checkOfOwnRowsLetsTheWalRestart`; `saveAfterLongReaderDoesNotCheckpointTheMerges` is an expected failure.

@@ -4,6 +4,7 @@
 Trigger: the deleted keys together exceed the reader's heap. The control has short keys.
 """
 
+import os
 import sys
 from pathlib import Path
 
@@ -17,7 +18,7 @@ ROW_COUNT = 18_000
 
 def merge_late_deletes(fleet: Fleet, is_control: bool) -> None:
     clocks = MachineClocks(fleet)
-    key_sql = f"printf('%06d%.*c', i, {10 if is_control else 10_000}, 'k')"
+    key_sql = f"printf('%.*c%06d', {10 if is_control else 10_000}, 'k', i)"
     fleet.start_headquarters(
         f"{JOB_SCHEMA_SQL}; CREATE TABLE page(url TEXT PRIMARY KEY) WITHOUT ROWID;"
         f"{format_series(ROW_COUNT)} INSERT INTO page SELECT {key_sql} FROM series"
@@ -28,8 +29,8 @@ def merge_late_deletes(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_device("reader")
     collect_row_clocks(clocks, "reader")
     fleet.sync_device("late")
-    environment = clocks.get_environment("reader") | {"JAVA_OPTS": "-Xmx170m -Xmn12m"}
-    result = fleet.run_command("sync", "reader", expected_code=None, environment=environment)
+    os.environ["JAVA_OPTS"] = "-Xmx170m -Xmn12m"
+    result = fleet.run_command("sync", "reader", expected_code=None)
     print(result.stdout, end="")
     check_equal(result.returncode, 0, f"exit code of sync ({result.stderr[-400:]})")
     check_equal(fleet.query_rows("reader", "SELECT count(*) FROM page"), [(0,)], "rows of site=reader")

@@ -12,7 +12,9 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.capture.DependentValueTracker;
 import io.syncline.storage.capture.Violations;
+import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.merge.WriterChoice;
+import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.report.ViolationReview;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockStore;
@@ -275,6 +277,45 @@ class BoundedWorkTest {
     assertThat(queryRows(ben, "SELECT count(*) FROM photo")).containsExactly("70");
     assertThat(ben.getStatus().quarantinedEditCount()).isZero();
     assertThat(queryRows(ben, "PRAGMA integrity_check")).containsExactly("'ok'");
+  }
+
+  @Test
+  @ExpectedFailure("jdbc62")
+  void saveAfterLongReaderDoesNotCheckpointTheMerges() {
+    fleet.publishMigration("CREATE TABLE photo(id INTEGER PRIMARY KEY, content BLOB)");
+    Replica ana = fleet.createReplica();
+    Replica ben = fleet.joinFrom(ana).setExecutors(StorageExecutors.DIRECT);
+    Batch photos =
+        fleet.commitBatch(
+            ana, formatSeries(80) + "INSERT INTO photo SELECT i, zeroblob(1000000) FROM series");
+    Path file = ben.getDatabase().getFile();
+    try (Database client = Database.open(file, fleet);
+        Database report = Database.open(file, fleet)) {
+      report.executeScript("BEGIN; SELECT count(*) FROM photo");
+      mergeBatches(ben, photos);
+      report.executeScript("COMMIT");
+      long initialSize = file.toFile().length();
+
+      client.executeScript("INSERT INTO photo VALUES (0, NULL)");
+
+      assertThat(file.toFile().length() - initialSize)
+          .as("bytes that the save has copied")
+          .isLessThan(20_000_000);
+    }
+  }
+
+  @Tag("full")
+  @Test
+  @ExpectedFailure("jdbc63")
+  void headquartersArchivesDroppedColumnWithoutWriteLock() throws SQLException {
+    Replica headquarters = createParts().setWriterMode(WriterMode.PAGE);
+    Replica laptop = fleet.joinFrom(headquarters).setWriterMode(WriterMode.PAGE);
+    fleet.publishMigration("ALTER TABLE part DROP COLUMN price");
+
+    StepCounts laptopCounts = countSteps(laptop, () -> fleet.applyMigrations(laptop));
+    StepCounts counts = countSteps(headquarters, () -> fleet.applyMigrations(headquarters));
+
+    assertThat(counts.lockedCount - laptopCounts.lockedCount).isLessThan(60_000);
   }
 
   private Replica createParts() {
