@@ -10,6 +10,7 @@ import io.syncline.sim.simulation.fleet.BitFlips;
 import io.syncline.sim.simulation.fleet.CrashKind;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.storage.Replica;
+import io.syncline.storage.integrity.DifferencePage;
 import io.syncline.storage.integrity.DisputedValueStore;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.integrity.RowReference;
@@ -815,7 +816,8 @@ class ContentComparisonTest extends SimulatedFleetTestBase {
   private void applyToHeldRows(RowRepair.Action action) {
     Database database = laptop.getReplica().getDatabase();
     Catalog catalog = laptop.getReplica().getSchema().getCatalog();
-    for (RowReference row : new DisputedValueStore(database).listRows(catalog)) {
+    for (RowReference row :
+        new DisputedValueStore(database).readRows(catalog, DifferencePage.START).rows()) {
       RowVersion version =
           database.callInSnapshot(
               () -> RowVersion.readVersion(database, catalog.getTable(row.tableId()), row.key()));
