@@ -52,6 +52,7 @@ import io.syncline.storage.migration.OldApplication;
 import io.syncline.storage.migration.OnlineMigrator;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.migration.ResidualBlocks;
+import io.syncline.storage.migration.SnapshotRequirement;
 import io.syncline.storage.migration.WritePauseController;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.rebuild.load.MigratingLoad;
@@ -411,22 +412,27 @@ public final class Replica implements AutoCloseable {
   }
 
   /**
-   * Returns whether loading {@code snapshotFile} would apply a migration that awaits corrections.
-   *
-   * @throws StaleSnapshotException if it would, and the snapshot lacks those corrections
+   * Returns what a loadable snapshot of {@code subscription} needs so that it hides no late edit.
    */
-  public boolean checkSnapshotEndsWait(Path snapshotFile) {
-    Optional<CorrectionWaitStore.Wait> wait =
-        findCorrectionWait()
-            .filter(found -> found.version() <= ReplicaSchema.readVersion(snapshotFile));
-    if (wait.isPresent()) {
-      try (Database snapshot = Database.openReadOnly(snapshotFile)) {
-        if (!schema.getPendingMigrations().getCorrectionWait().isSatisfiedBy(snapshot)) {
-          throw new StaleSnapshotException(wait.get());
-        }
-      }
+  public List<SnapshotRequirement> listSnapshotRequirements(Subscription subscription) {
+    return schema
+        .getPendingMigrations()
+        .listSnapshotRequirements(getMaxSnapshotVersion(), subscription);
+  }
+
+  /**
+   * Throws {@link StaleSnapshotException} if the migrations up to the version of {@code
+   * snapshotFile} would hide a late edit that it lacks or has not corrected.
+   */
+  public void checkSnapshotCorrections(Path snapshotFile) {
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      SnapshotRequirement.findUnmet(
+              listSnapshotRequirements(new PartitionStore(snapshot).getSubscription()), snapshot)
+          .ifPresent(
+              unmet -> {
+                throw new StaleSnapshotException(unmet.toWait(siteId));
+              });
     }
-    return wait.isPresent();
   }
 
   /** Runs {@link ResidualMerger#mergeBatches} in the open transaction of {@link #getDatabase}. */
@@ -573,11 +579,21 @@ public final class Replica implements AutoCloseable {
 
   /** Joins a snapshot at or below this schema version, keeping unsent edits and local objects. */
   public MergeResult mergeSnapshot(Path snapshotFile) {
+    return mergeSnapshot(snapshotFile, () -> {});
+  }
 
+  /**
+   * Like {@link #mergeSnapshot(Path)}.
+   *
+   * @param migrationCheck runs in the transaction, before the migrations to a later version of the
+   *     snapshot; throws to cancel
+   */
+  public MergeResult mergeSnapshot(Path snapshotFile, Runnable migrationCheck) {
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
     return loadSnapshot(
         snapshotFile,
         /* isRebuild= */ false,
+        migrationCheck,
         () -> getMerger().mergeSnapshot(snapshotFile),
         MigratingLoad::mergeSnapshot);
   }
@@ -589,7 +605,7 @@ public final class Replica implements AutoCloseable {
    * @param clockCheck as in {@link #sealEdits(Runnable)}
    */
   public MergeResult rebuildFromSnapshot(Path snapshotFile, Runnable clockCheck) {
-    return rebuildFromSnapshot(snapshotFile, clockCheck, removed -> {});
+    return rebuildFromSnapshot(snapshotFile, clockCheck, removed -> {}, () -> {});
   }
 
   /**
@@ -597,14 +613,19 @@ public final class Replica implements AutoCloseable {
    *
    * @param removalCheck receives, in the transaction, each interval that the site has applied and
    *     the snapshot lacks; throws to cancel
+   * @param migrationCheck as in {@link #mergeSnapshot(Path, Runnable)}
    */
   public MergeResult rebuildFromSnapshot(
-      Path snapshotFile, Runnable clockCheck, Consumer<Interval> removalCheck) {
+      Path snapshotFile,
+      Runnable clockCheck,
+      Consumer<Interval> removalCheck,
+      Runnable migrationCheck) {
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);
     Runnable seal = () -> sealEdits(clockCheck);
     return loadSnapshot(
         snapshotFile,
         /* isRebuild= */ true,
+        migrationCheck,
         () -> getMerger().rebuildFromSnapshot(snapshotFile, seal, removalCheck),
         load -> load.replaceWithSnapshot(seal, removalCheck));
   }
@@ -612,6 +633,7 @@ public final class Replica implements AutoCloseable {
   private MergeResult loadSnapshot(
       Path snapshotFile,
       boolean isRebuild,
+      Runnable migrationCheck,
       Supplier<MergeResult> plainLoad,
       Function<MigratingLoad, MergeResult> migratingLoad) {
     SnapshotCrossCheck crossCheck = new SnapshotCrossCheck(this, clock, isRebuild);
@@ -626,6 +648,7 @@ public final class Replica implements AutoCloseable {
             scheduler,
             snapshotFile,
             () -> {
+              migrationCheck.run();
               if (isRebuild) {
                 retainSnapshotPartitions(snapshotFile);
               }

@@ -112,6 +112,13 @@ class CorrectionWaitTest extends SimulatedFleetTestBase {
     Set<Boolean> visibilities = observeOwnRow();
 
     assertThatThrownBy(() -> syncDevice(laptop, depot)).hasMessageContaining("late edits");
+    assertThat(
+            depot
+                .getDirectory()
+                .resolve("snapshots")
+                .toFile()
+                .list((parent, name) -> name.startsWith("served-")))
+        .isNullOrEmpty();
     fleet.startSite(headquarters);
     fleet.getScheduler().runFor(40_000);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.core.util.Text;
 import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
+import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.merge.WriterMode;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,6 +85,16 @@ class UncorrectedEditHistoryTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void everyStateHasOnlyWrittenValues(long seed, @TempDir Path directory) {
+    runHistory(seed, /* loadsSnapshots= */ false, directory);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void snapshotOfLaterVersionHidesNoWrite(long seed, @TempDir Path directory) {
+    runHistory(seed, /* loadsSnapshots= */ true, directory);
+  }
+
+  private void runHistory(long seed, boolean loadsSnapshots, Path directory) {
     SplittableRandom random = new SplittableRandom(seed);
     events.add("seed=" + seed);
     WriterMode writerMode = random.nextBoolean() ? WriterMode.SQL : WriterMode.PAGE;
@@ -101,7 +112,12 @@ class UncorrectedEditHistoryTest {
         } else if (random.nextInt(5) == 0) {
           runHeadquartersStep(fleet, random);
         } else {
-          runSiteStep(fleet, fleet.getReplicas().get(random.nextInt(1, SITE_COUNT)), random);
+          Replica site = fleet.getReplicas().get(random.nextInt(1, SITE_COUNT));
+          runSiteStep(fleet, site, random);
+          if (loadsSnapshots) {
+            Replica source = fleet.getReplicas().get(random.nextInt(1, SITE_COUNT));
+            tryLoadSnapshot(site, source, directory.resolve("snapshot-" + step + ".db"));
+          }
         }
       }
       fleet.getReplicas().forEach(site -> site.getSchema().clearPin());
@@ -193,6 +209,47 @@ class UncorrectedEditHistoryTest {
   }
 
   @Test
+  void snapshotNeedsCorrectionsOfEveryMigration(@TempDir Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      Replica depot = fleet.getReplicas().get(2);
+      fleet.publishMigration(File.BACKFILL.sql);
+      fleet.publishMigration(File.LOOKUP.sql);
+      fleet.migrateSite(depot);
+      fleet.editRows(laptop, "INSERT INTO job VALUES ('K', 1, 'new', '')");
+      fleet.migrateSite(laptop);
+      correctEdits(fleet, laptop);
+      fleet.pullBatches(depot, batch -> true);
+      fleet.editRows(laptop, "UPDATE job SET state = 'done' WHERE code = 'K'");
+
+      assertThat(tryLoadSnapshot(laptop, depot, directory.resolve("stale.db"))).isFalse();
+      correctEdits(fleet, laptop);
+      fleet.pullBatches(depot, batch -> true);
+      assertThat(tryLoadSnapshot(laptop, depot, directory.resolve("corrected.db"))).isTrue();
+      assertThat(readStates(laptop)).containsEntry("K", "done");
+    }
+  }
+
+  @Test
+  void pinnedSiteStopsAtNoVersionBelowItsPin(@TempDir Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      fleet.publishMigration(File.RENAME.sql);
+      fleet.publishMigration(File.BACKFILL.sql);
+      fleet.publishMigration(File.LOOKUP.sql);
+      fleet.editRows(laptop, "UPDATE job SET state = 'done' WHERE code = 'J2'");
+      laptop.getSchema().setPin(4);
+
+      fleet.migrateSite(laptop);
+      assertThat(laptop.getSchema().getVersion()).isOne();
+      correctEdits(fleet, laptop);
+      fleet.pullBatches(laptop, batch -> true);
+      assertThat(laptop.getSchema().getVersion()).isEqualTo(4);
+      assertThat(readStates(laptop)).containsEntry("J2", "done");
+    }
+  }
+
+  @Test
   @ExpectedFailure("late24")
   void siteWithLateEditAppliesNewerEditsWithoutHeadquarters(@TempDir Path directory) {
     try (CorrectionFleet fleet = createWaitingFleet(directory)) {
@@ -271,6 +328,23 @@ class UncorrectedEditHistoryTest {
       fleet.pushBatches(site);
       fleet.pullBatches(site, batch -> random.nextInt(8) > 0);
     }
+  }
+
+  /** Loads a snapshot of {@code source} if it ends a wait of {@code site}, and is not refused. */
+  private boolean tryLoadSnapshot(Replica site, Replica source, Path file) {
+    int version = source.getSchema().getVersion();
+    if (version <= site.getSchema().getVersion() || version > site.getMaxSnapshotVersion()) {
+      return false;
+    }
+    events.add(Text.format("siteId=%d loads from siteId=%d", site.getSiteId(), source.getSiteId()));
+    source.writeSnapshot(file);
+    try {
+      site.mergeSnapshot(file, () -> site.checkSnapshotCorrections(file));
+    } catch (StaleSnapshotException e) {
+      return false;
+    }
+    checkState(site);
+    return true;
   }
 
   /** Edits stay unsealed until the site's next sync. */

@@ -3,6 +3,7 @@ package io.syncline.storage.migration;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -23,80 +24,85 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a site must postpone its next migration. It must while a table that the file uses
- * shows a late edit that headquarters has not confirmed, because the migration's rows lack that
- * edit. An UPDATE counts only if the file uses its column or its row.
+ * Decides whether a site must postpone one pending migration. It must while a table that the file
+ * uses shows a late edit that headquarters has not confirmed, because the migration's rows lack
+ * that edit. An UPDATE counts only if the file uses its column or its row.
  */
-public final class CorrectionWait {
+final class CorrectionWait {
   private final ReplicaSchema schema;
+  private final Migration migration;
+  private final Subscription subscription;
   private final Database database;
   private final CorrectionConfirmations confirmations;
-  private Scan scan = Scan.NONE;
+  private @Nullable Scan lastScan;
   private long lateOutboxSequence = -1;
 
   /**
-   * The result of reading the row clocks for {@code version}, per site id.
+   * The result of reading the row clocks, per site id.
    *
    * @param appliedClocks the last applied edits of the authors that were examined
    * @param lateClocks their last late edits in the tables that the file uses
    */
-  private record Scan(
-      int version, Map<Integer, Long> appliedClocks, Map<Integer, Long> lateClocks) {
-    static final Scan NONE = new Scan(0, Map.of(), Map.of());
-  }
+  private record Scan(Map<Integer, Long> appliedClocks, Map<Integer, Long> lateClocks) {}
 
-  CorrectionWait(ReplicaSchema schema) {
+  /** Only the edits of the partitions in {@code subscription} count. */
+  CorrectionWait(ReplicaSchema schema, Migration migration, Subscription subscription) {
     this.schema = schema;
+    this.migration = migration;
+    this.subscription = subscription;
     database = schema.getDatabase();
     confirmations = new CorrectionConfirmations(database);
   }
 
-  /** {@code migration} must be the site's next one. */
-  Optional<Wait> findWait(Migration migration) {
+  Optional<Wait> findWait() {
     if (!migration.isConfirmedAt(schema.getClock().getEpochMillis())) {
       return Optional.empty();
     }
     return database.callInSnapshot(
         () -> {
           int version = migration.getVersion();
-          if (hasUnsealedLateEdit(migration)) {
+          if (hasUnsealedLateEdit()) {
             return Optional.of(new Wait(version, true));
           }
-          Map<Integer, Long> lateClocks = findLateClocks(migration);
-          Map<Integer, Long> unconfirmedClocks = selectUnconfirmed(migration, lateClocks, database);
-          return unconfirmedClocks.isEmpty() && hasAllEnvelopes(migration)
+          Map<Integer, Long> lateClocks = findLateClocks();
+          Map<Integer, Long> unconfirmedClocks = selectUnconfirmed(lateClocks);
+          return unconfirmedClocks.isEmpty() && hasAllEnvelopes()
               ? Optional.empty()
               : Optional.of(new Wait(version, unconfirmedClocks.containsKey(schema.getSiteId())));
         });
   }
 
-  /**
-   * Returns whether {@code snapshot} has the corrections of the edits that the next migration
-   * awaits.
-   */
-  public boolean isSatisfiedBy(Database snapshot) {
-    Migration migration = schema.findMigration(schema.getVersion() + 1).orElseThrow();
-    scan = Scan.NONE;
-    Map<Integer, Long> lateClocks = findLateClocks(migration);
-    AppliedBatches applied = new AppliedBatches(snapshot);
-    return !hasUnsealedLateEdit(migration)
-        && selectUnconfirmed(migration, lateClocks, snapshot).isEmpty()
-        && lateClocks.entrySet().stream()
-            .allMatch(entry -> applied.getMaxClock(entry.getKey()) >= entry.getValue());
+  /** Returns what a snapshot needs so that it can take the place of the migration. */
+  List<SnapshotRequirement> listSnapshotRequirements() {
+    if (!migration.isConfirmedAt(schema.getClock().getEpochMillis())) {
+      return List.of();
+    }
+    Map<Integer, Long> clocks = new TreeMap<>(findLateClocks());
+    if (hasUnsealedLateEdit()) {
+      clocks.put(schema.getSiteId(), SnapshotRequirement.UNSEALED_CLOCK);
+    }
+    return clocks.entrySet().stream()
+        .filter(entry -> migration.getResidualEffects().isLate(entry.getKey(), entry.getValue()))
+        .map(
+            entry ->
+                new SnapshotRequirement(migration.getVersion(), entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   /**
-   * Returns the held corrections that must commit with {@code migration}, and ends their wait for
-   * their envelopes, which can follow edits of a still later version. Needs a transaction.
+   * Returns the held corrections that must commit with the migration, and ends their wait for their
+   * envelopes, which can follow edits of a still later version. Needs a transaction.
    */
-  List<Batch> releaseCorrections(Migration migration) {
+  List<Batch> releaseCorrections() {
     QuarantinedBatchStore held = new QuarantinedBatchStore(database);
     List<Batch> corrections =
-        !migration.isConfirmedAt(schema.getClock().getEpochMillis()) || !mayHaveLateEdit(migration)
+        !migration.isConfirmedAt(schema.getClock().getEpochMillis()) || !mayHaveLateEdit()
             ? List.of()
             : confirmations.listHeldCorrections(migration.getVersion(), Long.MAX_VALUE).stream()
                 .map(hash -> held.findBatch(hash).orElseThrow())
@@ -106,9 +112,9 @@ public final class CorrectionWait {
     return corrections;
   }
 
-  private boolean mayHaveLateEdit(Migration migration) {
+  private boolean mayHaveLateEdit() {
     ResidualEffects effects = migration.getResidualEffects();
-    return effects.isLate(Migration.AUTHOR_SITE_ID, findCorrectedClock(migration))
+    return effects.isLate(Migration.AUTHOR_SITE_ID, findCorrectedClock())
         || effects.isLate(
             schema.getSiteId(), new AppliedBatches(database).getMaxClock(schema.getSiteId()))
         || !new AppliedBatches(database)
@@ -117,17 +123,15 @@ public final class CorrectionWait {
   }
 
   /** A held notice can have overtaken the envelope of a correction in another stream. */
-  private boolean hasAllEnvelopes(Migration migration) {
-    return !mayHaveLateEdit(migration)
+  private boolean hasAllEnvelopes() {
+    return !mayHaveLateEdit()
         || !new QuarantinedBatchStore(database)
             .hasChainGap(
                 Migration.AUTHOR_SITE_ID, confirmations.getLastNoticeClock(migration.getVersion()));
   }
 
-  private static Map<Integer, Long> selectUnconfirmed(
-      Migration migration, Map<Integer, Long> lateClocks, Database source) {
-    Map<Integer, Long> coveredClocks =
-        new CorrectionConfirmations(source).getCoveredClocks(migration);
+  private Map<Integer, Long> selectUnconfirmed(Map<Integer, Long> lateClocks) {
+    Map<Integer, Long> coveredClocks = confirmations.getCoveredClocks(migration);
     Map<Integer, Long> clocks = new HashMap<>(lateClocks);
     clocks
         .entrySet()
@@ -136,7 +140,7 @@ public final class CorrectionWait {
   }
 
   /** Can omit confirmed edits. Reuses the last scan while a new one could not change the wait. */
-  private Map<Integer, Long> findLateClocks(Migration migration) {
+  private Map<Integer, Long> findLateClocks() {
     int version = migration.getVersion();
     Map<Integer, Long> coveredClocks = confirmations.getCoveredClocks(migration);
     Map<Integer, Long> appliedClocks =
@@ -146,33 +150,35 @@ public final class CorrectionWait {
     if (ownClock > coveredClocks.getOrDefault(siteId, 0L)) {
       appliedClocks.put(siteId, ownClock);
     }
-    Map<Integer, Long> awaitedClocks = selectUnconfirmed(migration, scan.lateClocks, database);
-    awaitedClocks
-        .entrySet()
-        .removeIf(entry -> entry.getValue() > appliedClocks.getOrDefault(entry.getKey(), 0L));
-    boolean isScanValid =
-        scan.version == version
-            && (awaitedClocks.isEmpty()
-                ? scan.appliedClocks.entrySet().containsAll(appliedClocks.entrySet())
-                    && selectUnconfirmed(migration, scan.lateClocks, database).isEmpty()
-                : awaitedClocks.containsKey(siteId)
-                    || Objects.equals(scan.appliedClocks.get(siteId), appliedClocks.get(siteId)));
-    if (!isScanValid) {
-      scan = new Scan(version, appliedClocks, scanRowClocks(migration, appliedClocks));
+    if (lastScan == null || !isScanValid(lastScan, appliedClocks)) {
+      lastScan = new Scan(appliedClocks, scanRowClocks(appliedClocks));
     }
-    Map<Integer, Long> clocks = new HashMap<>(scan.lateClocks);
-    clocks.merge(Migration.AUTHOR_SITE_ID, findCorrectedClock(migration), Math::max);
+    Map<Integer, Long> clocks = new HashMap<>(lastScan.lateClocks);
+    clocks.merge(Migration.AUTHOR_SITE_ID, findCorrectedClock(), Math::max);
     return clocks;
   }
 
-  private long findCorrectedClock(Migration migration) {
+  private boolean isScanValid(Scan scan, Map<Integer, Long> appliedClocks) {
+    int siteId = schema.getSiteId();
+    Map<Integer, Long> awaitedClocks = selectUnconfirmed(scan.lateClocks);
+    awaitedClocks
+        .entrySet()
+        .removeIf(entry -> entry.getValue() > appliedClocks.getOrDefault(entry.getKey(), 0L));
+    return awaitedClocks.isEmpty()
+        ? scan.appliedClocks.entrySet().containsAll(appliedClocks.entrySet())
+            && selectUnconfirmed(scan.lateClocks).isEmpty()
+        : awaitedClocks.containsKey(siteId)
+            || Objects.equals(scan.appliedClocks.get(siteId), appliedClocks.get(siteId));
+  }
+
+  private long findCorrectedClock() {
     return migration.getResidualEffects().tables().stream()
         .mapToLong(use -> confirmations.getCorrectedClock(use.tableId()))
         .max()
         .orElse(0);
   }
 
-  private Map<Integer, Long> scanRowClocks(Migration migration, Map<Integer, Long> appliedClocks) {
+  private Map<Integer, Long> scanRowClocks(Map<Integer, Long> appliedClocks) {
     ResidualEffects effects = migration.getResidualEffects();
     Predicate<Timestamp> isOlder =
         new AppliedBatches(database).createOlderWriteTest(migration.getVersion());
@@ -181,10 +187,11 @@ public final class CorrectionWait {
     new SealedBatches(database)
         .listBatches(0, Integer.MAX_VALUE).stream()
             .filter(batch -> batch.header().schemaVersion() < migration.getVersion())
+            .filter(batch -> subscription.contains(batch.header().getPartitionId()))
             .filter(
                 batch ->
                     effects.isLate(batch.header().siteId(), batch.header().maxClock())
-                        && hasUsedWrite(migration, batch))
+                        && hasUsedWrite(batch))
             .forEach(
                 batch ->
                     clocks.merge(batch.header().siteId(), batch.header().maxClock(), Math::max));
@@ -194,48 +201,47 @@ public final class CorrectionWait {
             .forEachClock(
                 table,
                 row ->
-                    streamUsedWrites(migration, table.getId(), row)
+                    streamUsedWrites(table.getId(), row)
                         .filter(time -> effects.isLate(time.siteId(), time.clock()))
                         .filter(
                             time -> time.clock() <= appliedClocks.getOrDefault(time.siteId(), 0L))
                         .filter(isOlder)
+                        .filter(time -> subscription.containsRow(table, row.key()))
                         .forEach(time -> clocks.merge(time.siteId(), time.clock(), Math::max)));
       }
     }
     return clocks;
   }
 
-  private static boolean hasUsedWrite(Migration migration, Batch batch) {
+  private boolean hasUsedWrite(Batch batch) {
     boolean[] isFound = {false};
     if (migration.getResidualEffects().usesTableOf(batch)) {
       batch.forEachRow(
-          (tableId, row) ->
-              isFound[0] |= streamUsedWrites(migration, tableId, row).findAny().isPresent());
+          (tableId, row) -> isFound[0] |= streamUsedWrites(tableId, row).findAny().isPresent());
     }
     return isFound[0];
   }
 
   /** Returns the timestamps of the writes of {@code row} that the file uses. */
-  private static Stream<Timestamp> streamUsedWrites(
-      Migration migration, int tableId, RowState row) {
+  private Stream<Timestamp> streamUsedWrites(int tableId, RowState row) {
     return migration.getResidualEffects().findTableUse(tableId).isEmpty()
         ? Stream.empty()
         : Stream.concat(
             Stream.of(row.insertTime(), row.deleteTime()).flatMap(Stream::ofNullable),
             row.cells().stream()
-                .filter(cell -> isUsedCell(migration, tableId, row.key(), cell.columnId()))
+                .filter(cell -> isUsedCell(tableId, row.key(), cell.columnId()))
                 .map(Cell::timestamp));
   }
 
-  private static boolean isUsedWrite(Migration migration, OutboxEditor.Write write) {
+  private boolean isUsedWrite(OutboxEditor.Write write) {
     int tableId = write.table().getId();
     return write.operation() == OutboxEditor.Operation.UPDATE
         ? write.values().keySet().stream()
-            .anyMatch(columnId -> isUsedCell(migration, tableId, write.key(), columnId))
+            .anyMatch(columnId -> isUsedCell(tableId, write.key(), columnId))
         : migration.getResidualEffects().findTableUse(tableId).isPresent();
   }
 
-  private static boolean isUsedCell(Migration migration, int tableId, RowKey key, int columnId) {
+  private boolean isUsedCell(int tableId, RowKey key, int columnId) {
     return migration
         .getResidualEffects()
         .findTableUse(tableId)
@@ -243,7 +249,7 @@ public final class CorrectionWait {
         .isPresent();
   }
 
-  private boolean hasUnsealedLateEdit(Migration migration) {
+  private boolean hasUnsealedLateEdit() {
     Outbox outbox = new Outbox(database, schema.getSiteId(), schema.getClock());
     if (outbox.isEmpty()) {
       lateOutboxSequence = -1;
@@ -256,7 +262,7 @@ public final class CorrectionWait {
               0,
               Long.MAX_VALUE,
               write -> {
-                if (isUsedWrite(migration, write)) {
+                if (isUsedWrite(write) && subscription.containsRow(write.table(), write.key())) {
                   lateOutboxSequence = lastSequence;
                 }
               });

@@ -2,7 +2,9 @@ package io.syncline.storage.migration;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.schema.ValidationError;
@@ -19,8 +21,10 @@ import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.schema.Diagnostics;
 import io.syncline.storage.schema.SchemaObject;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -43,7 +47,7 @@ public final class PendingMigrations {
   private @Nullable Consumer<List<Batch>> residualMerger;
   private long failedSchemaCookie = -1;
   private long retryTimeNanos;
-  private final CorrectionWait correctionWait;
+  private final Map<Hash, CorrectionWait> waitsByMigrationHash = new HashMap<>();
   private boolean awaitsClocks;
   private boolean awaitsCorrections;
   private int versionLimit = Integer.MAX_VALUE;
@@ -58,7 +62,6 @@ public final class PendingMigrations {
     state = new SchemaState(database);
     runner = schema.getRunner();
     clock = schema.getClock();
-    correctionWait = new CorrectionWait(schema);
   }
 
   boolean isDue() {
@@ -66,10 +69,7 @@ public final class PendingMigrations {
   }
 
   boolean hasLongMigration() {
-    List<Migration> pending =
-        IntStream.rangeClosed(schema.getVersion() + 1, getTargetVersion())
-            .mapToObj(version -> store.findMigration(version).orElseThrow())
-            .toList();
+    List<Migration> pending = streamPendingMigrations(getTargetVersion()).toList();
     return runner.getOnlineMigrator().exceedsLockLimit(schema.getCatalog(), pending);
   }
 
@@ -103,8 +103,32 @@ public final class PendingMigrations {
     }
   }
 
-  public CorrectionWait getCorrectionWait() {
-    return correctionWait;
+  /**
+   * Returns what a snapshot of {@code subscription} needs so that it can take the place of the
+   * migrations up to {@code maxVersion}.
+   */
+  public List<SnapshotRequirement> listSnapshotRequirements(
+      int maxVersion, Subscription subscription) {
+    return schema.getSiteId() == Migration.AUTHOR_SITE_ID
+        ? List.of()
+        : database.callInSnapshot(
+            () ->
+                streamPendingMigrations(maxVersion)
+                    .flatMap(
+                        migration ->
+                            new CorrectionWait(schema, migration, subscription)
+                                .listSnapshotRequirements().stream())
+                    .toList());
+  }
+
+  private Stream<Migration> streamPendingMigrations(int maxVersion) {
+    return IntStream.rangeClosed(schema.getVersion() + 1, maxVersion)
+        .mapToObj(version -> store.findMigration(version).orElseThrow());
+  }
+
+  private CorrectionWait getCorrectionWait(Migration migration) {
+    return waitsByMigrationHash.computeIfAbsent(
+        migration.getHash(), hash -> new CorrectionWait(schema, migration, Subscription.ALL));
   }
 
   /** Returns the recorded failure, unless a pin now excludes that migration. */
@@ -152,6 +176,7 @@ public final class PendingMigrations {
     new QuarantinedBatchStore(database).recordMigration(migrations.get(0).getVersion() - 1);
     state.setFailure(null);
     new CorrectionWaitStore(database).clearWait();
+    waitsByMigrationHash.clear();
     deleteExpiredConfirmations(migrations.get(0));
   }
 
@@ -275,12 +300,20 @@ public final class PendingMigrations {
     }
   }
 
-  /** Returns, and records, whether {@code migration} must await corrections. */
+  /**
+   * Returns, and records, whether {@code migration} must await corrections. A pinned site also
+   * awaits those of the later migrations up to its pin, because its applications may open neither
+   * version between.
+   */
   private boolean recordCorrectionWait(Migration migration) {
     if (!awaitsCorrections || migration.getVersion() != schema.getVersion() + 1) {
       return false;
     }
-    Optional<CorrectionWaitStore.Wait> wait = correctionWait.findWait(migration);
+    Optional<CorrectionWaitStore.Wait> wait =
+        streamPendingMigrations(
+                schema.getPin().isPresent() ? getTargetVersion() : migration.getVersion())
+            .flatMap(pending -> getCorrectionWait(pending).findWait().stream())
+            .findFirst();
     new CorrectionWaitStore(database).storeWait(wait);
     return wait.isPresent();
   }
@@ -339,7 +372,9 @@ public final class PendingMigrations {
       new DropArchive(schema).writeArchive(group.get(0));
       runSiteMigrations(group, blamedObjects);
       List<Batch> corrections =
-          awaitsCorrections ? correctionWait.releaseCorrections(group.get(0)) : List.of();
+          awaitsCorrections
+              ? new CorrectionWait(schema, group.get(0), Subscription.ALL).releaseCorrections()
+              : List.of();
       if (!corrections.isEmpty()) {
         Objects.requireNonNull(residualMerger, "residualMerger").accept(corrections);
       }

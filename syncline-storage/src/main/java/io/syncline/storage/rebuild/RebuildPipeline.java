@@ -92,7 +92,9 @@ public final class RebuildPipeline {
             live.getSchema().getVersion(),
             Math.min(live.getMaxSnapshotVersion(), ReplicaSchema.readVersion(snapshotFile)));
     stager.advanceSnapshot(snapshotFile, live.getSiteId(), schemaVersion, this::buildState);
-    MergeResult result = live.rebuildFromSnapshot(snapshotFile, clockCheck, this::checkRemovable);
+    MergeResult result =
+        live.rebuildFromSnapshot(
+            snapshotFile, clockCheck, this::checkRemovable, () -> checkCorrections(snapshotFile));
     checkOwnChain();
     return result;
   }
@@ -173,6 +175,15 @@ public final class RebuildPipeline {
               }
             });
     return batches;
+  }
+
+  /**
+   * Forged rows must not stay while headquarters is unreachable, so their removal does not wait.
+   */
+  private void checkCorrections(Path snapshotFile) {
+    if (scope == Scope.ALL_TRANSACTIONS) {
+      live.checkSnapshotCorrections(snapshotFile);
+    }
   }
 
   /** Runs in the installing transaction, because another process can merge until then. */

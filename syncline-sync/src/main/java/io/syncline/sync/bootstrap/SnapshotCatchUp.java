@@ -32,7 +32,9 @@ import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.PinFile;
 import io.syncline.sync.site.ScratchDirectory;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.snapshot.MissingCorrectionException;
 import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
+import io.syncline.sync.snapshot.SnapshotRequirementCodec;
 import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.ClockStepDetector;
@@ -298,23 +300,32 @@ public final class SnapshotCatchUp {
   private CompletableFuture<Optional<MergeResult>> downloadAndLoad(
       Link link, TransferProgress progress, Runnable clockCheck, int staleCount) {
     Path file = services.getSite().getSnapshotDownloadFile();
-    ManifestRequest request =
-        ManifestRequest.newBuilder()
-            .setIsCatchUp(isFirstSnapshot)
-            .setIsFresh(staleCount > 0)
-            .build();
+    ManifestRequest.Builder request =
+        ManifestRequest.newBuilder().setIsCatchUp(isFirstSnapshot).setIsFresh(staleCount > 0);
     SnapshotExchange exchange = SnapshotExchange.of(link.getConnection());
     SlowDownloadDetector detector =
         new SlowDownloadDetector(services.getClock(), progress, exchange::cancelDownload);
-    return exchange
-        .startDownload(file, canDecline() ? detector : progress, request)
+    return services
+        .getReplica()
+        .submit(replica -> replica.listSnapshotRequirements(services.getSite().getSubscription()))
+        .thenCompose(
+            requirements ->
+                exchange.startDownload(
+                    file,
+                    canDecline() ? detector : progress,
+                    request
+                        .addAllRequirements(
+                            requirements.stream()
+                                .map(SnapshotRequirementCodec::encodeRequirement)
+                                .toList())
+                        .build()))
         .thenCompose(
             unused ->
                 loadDownload(
                     file, link.getPeer().siteId(), clockCheck, staleCount == MAX_STALE_COUNT))
         .exceptionallyCompose(
             failure -> {
-              RuntimeException cause = Futures.unwrapFailure(failure);
+              RuntimeException cause = describeDownloadFailure(Futures.unwrapFailure(failure));
               if (cause instanceof SlowDownloadDetector.SlowDownloadException) {
                 isFirstSnapshot = false;
                 return services
@@ -328,7 +339,9 @@ public final class SnapshotCatchUp {
                                         services, clockCheck, detector::reportChangedRows),
                                     link)
                                 : CompletableFuture.completedFuture(Optional.empty()));
-              } else if (cause instanceof StaleSnapshotException && staleCount < MAX_STALE_COUNT) {
+              } else if (cause instanceof StaleSnapshotException
+                  && staleCount < MAX_STALE_COUNT
+                  && !canDecline()) {
                 return awaitDepotMerge()
                     .thenCompose(
                         unused -> downloadAndLoad(link, progress, clockCheck, staleCount + 1));
@@ -339,8 +352,14 @@ public final class SnapshotCatchUp {
                 isFirstSnapshot = false;
                 return CompletableFuture.completedFuture(Optional.empty());
               }
-              return CompletableFuture.failedFuture(failure);
+              return CompletableFuture.failedFuture(cause);
             });
+  }
+
+  private RuntimeException describeDownloadFailure(RuntimeException failure) {
+    return failure instanceof MissingCorrectionException missing
+        ? new StaleSnapshotException(missing.getRequirement().toWait(services.getSiteId()))
+        : failure;
   }
 
   /**
@@ -460,12 +479,14 @@ public final class SnapshotCatchUp {
       boolean isLastAttempt,
       boolean isOldestDepot,
       Runnable clockCheck) {
-    boolean endsCorrectionWait;
     try {
-      endsCorrectionWait = replica.checkSnapshotEndsWait(file);
+      replica.checkSnapshotCorrections(file);
     } catch (StaleSnapshotException e) {
       return declineSnapshot(e, canDecline);
     }
+    boolean endsCorrectionWait =
+        replica.findCorrectionWait().isPresent()
+            && ReplicaSchema.readVersion(file) > replica.getSchema().getVersion();
     if (endsCorrectionWait && canDecline && !replica.getOutbox().isEmpty()) {
       return Optional.empty(); // That load holds the write lock, and an application is saving.
     }
@@ -475,7 +496,7 @@ public final class SnapshotCatchUp {
     try {
       return canDecline && !endsCorrectionWait
           ? NonBlockingSnapshotMerge.tryMergeSnapshot(replica, file, services.getClock())
-          : Optional.of(replica.mergeSnapshot(file));
+          : Optional.of(replica.mergeSnapshot(file, () -> replica.checkSnapshotCorrections(file)));
     } catch (ReplacementNeededException e) {
       // A replacement would delete old row clocks that no other depot can supply.
       boolean hasLongestHistory =

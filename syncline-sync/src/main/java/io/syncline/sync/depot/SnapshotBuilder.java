@@ -8,6 +8,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.storage.migration.SnapshotRequirement;
 import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.NodeServices;
@@ -20,6 +21,7 @@ import io.syncline.sync.snapshot.SnapshotSource.Variant;
 import io.syncline.sync.wire.ClockStepDetector;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -91,6 +93,13 @@ final class SnapshotBuilder implements SnapshotSource {
               (schema.getCatalog().isPartitioned() ? filter.extendToMigration(schema) : filter)
                   .extendTo(sharedMillis, schema));
         });
+  }
+
+  @Override
+  public CompletableFuture<Optional<SnapshotRequirement>> findUnmetRequirement(
+      List<SnapshotRequirement> requirements) {
+    return worker.submit(
+        replica -> SnapshotRequirement.findUnmet(requirements, replica.getDatabase()));
   }
 
   @Override

@@ -105,6 +105,8 @@ public final class SnapshotDownload {
       case MANIFEST -> openFile(response.getManifest());
       case CHUNK -> writeChunk(response.getChunk());
       case FAILURE -> abortDownload(createFailure(response.getFailure()));
+      case UNMET_REQUIREMENT ->
+          abortDownload(new MissingCorrectionException(response.getUnmetRequirement()));
       case IS_HEARTBEAT, CHANGES -> {}
       case KIND_NOT_SET -> throw new MalformedDataException("unknown kind of snapshot response");
     }

@@ -2,6 +2,7 @@ package io.syncline.sync.snapshot;
 
 import io.syncline.core.SynclineException;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.migration.SnapshotRequirement;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.runtime.Environment;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -120,6 +122,11 @@ public final class SnapshotServer implements AutoCloseable {
 
   long getMergedEditCount() {
     return mergedEditCount;
+  }
+
+  CompletableFuture<Optional<SnapshotRequirement>> findUnmetRequirement(
+      List<SnapshotRequirement> requirements) {
+    return source.findUnmetRequirement(requirements);
   }
 
   CompletableFuture<ServedSnapshot> acquireSnapshot(

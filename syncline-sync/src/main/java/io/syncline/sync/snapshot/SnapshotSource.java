@@ -1,9 +1,12 @@
 package io.syncline.sync.snapshot;
 
+import io.syncline.storage.migration.SnapshotRequirement;
 import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.snapshot.SnapshotProto.Erasure;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Writes a depot's snapshots. Its methods are called on the event loop, and complete on it. */
@@ -21,6 +24,12 @@ public interface SnapshotSource {
   default CompletableFuture<Variant> selectVariant(
       SiteIdentity site, int maxSchemaVersion, Erasure erasure) {
     return CompletableFuture.completedFuture(Variant.COMPLETE);
+  }
+
+  /** Returns the first of {@code requirements} that a new snapshot would not meet. */
+  default CompletableFuture<Optional<SnapshotRequirement>> findUnmetRequirement(
+      List<SnapshotRequirement> requirements) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   CompletableFuture<Void> writeSnapshot(Variant variant, Path file);

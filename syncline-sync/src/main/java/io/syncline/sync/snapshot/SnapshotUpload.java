@@ -51,12 +51,7 @@ public final class SnapshotUpload {
 
   public void onRequest(SnapshotRequest request) {
     switch (request.getKindCase()) {
-      case MANIFEST ->
-          startTransfer(
-              request.getManifest(),
-              request.getErasure(),
-              acquired ->
-                  sendProgress(SnapshotResponse.newBuilder().setManifest(acquired.manifest())));
+      case MANIFEST -> sendManifest(request.getManifest(), request.getErasure());
       case CHANGES -> startChangeTransfer(request.getChanges(), request.getErasure());
       case CHUNK_INDEX -> queueChunk(request);
       case IS_FINISHED -> releaseSnapshot();
@@ -97,6 +92,34 @@ public final class SnapshotUpload {
   void failUpload(String reason) {
     releaseSnapshot();
     sender.accept(SnapshotResponse.newBuilder().setFailure(reason).build());
+  }
+
+  private void sendManifest(ManifestRequest request, Erasure erasure) {
+    Runnable transfer =
+        () ->
+            startTransfer(
+                request,
+                erasure,
+                acquired ->
+                    sendProgress(SnapshotResponse.newBuilder().setManifest(acquired.manifest())));
+    if (request.getRequirementsCount() == 0) {
+      transfer.run();
+      return;
+    }
+    releaseSnapshot();
+    handleIfCurrent(
+        server.findUnmetRequirement(
+            request.getRequirementsList().stream()
+                .map(SnapshotRequirementCodec::decodeRequirement)
+                .toList()),
+        unmet ->
+            unmet
+                .map(SnapshotRequirementCodec::encodeRequirement)
+                .ifPresentOrElse(
+                    requirement ->
+                        sender.accept(
+                            SnapshotResponse.newBuilder().setUnmetRequirement(requirement).build()),
+                    transfer));
   }
 
   private void startChangeTransfer(ChangesRequest request, Erasure erasure) {
