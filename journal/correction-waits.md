@@ -11,7 +11,7 @@ laptops showed placeholders such as `customer_id = 0`. That lasted while headqua
 
 | Option | Result |
 |---|---|
-| Each site runs the file on its own rows, until the correction replaces that result | Not built. A subscribed site has neither the file nor all of its inputs, and provisional rows would need an undo that no other write has |
+| Each site runs the file on its own rows, until the correction replaces that result | Rejected after [an experiment](bugs/late24-migration-needs-headquarters.md). A subscribed site also has neither the file nor all of its inputs, and provisional rows would need an undo that no other write has |
 | Migrate, and list the hidden edits | Not built: the edit still vanishes |
 | Wait for a confirmation of headquarters | Chosen |
 
@@ -31,6 +31,7 @@ laptops showed placeholders such as `customer_id = 0`. That lasted while headqua
 |---|---|---|
 | Exempting site id 1 exempts headquarters | A shadow replica has a reserved id. It held the late edits of an earlier version, and was closed | Reserved ids are exempt too |
 | An author's chain tells which of its edits precede a version | Found by reading: a restored laptop returns to an older version, and its edits would never have been confirmed | The queue records whose parts it has finished, and a site reads its own sealed batches |
+| Only the next migration matters | A snapshot and a raised pin pass several, which [hid an edit](bugs/rest82-snapshot-passes-waiting-migration.md) and [left no application](bugs/jdbc81-failed-open-migrates-in-part.md) | Each is checked |
 | A held notice implies that its corrections are held | It overtook an envelope, and a late row showed without its correction | It counts only without a gap in the chain before it |
 
 ## Cost
@@ -42,7 +43,7 @@ None of these was measured.
 - On migrated sites, late edits appear only after a run of the file. So do the author's later edits of other tables.
 - A single sync that pushes late edits takes up to 20 seconds longer.
 - A waiting site reads the row clocks of the file's tables, and merges all held corrections under the migration's write lock.
-- The round that pushes late edits catches up from the log instead of a snapshot. A site that needs the snapshot can download several before one has the correction.
+- The round that pushes late edits catches up from the log instead of a snapshot. A site that needs the snapshot can download a cached one that lacks the correction.
   A waiting site loads a snapshot of the new version under the write lock.
 
 ## What remains

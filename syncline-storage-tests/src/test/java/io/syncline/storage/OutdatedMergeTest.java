@@ -93,7 +93,8 @@ class OutdatedMergeTest {
                     () -> {},
                     removed -> {
                       throw new StaleSnapshotException(removed);
-                    }))
+                    },
+                    () -> {}))
         .hasMessageContaining("1 log entries");
     assertThat(queryRows(device, "SELECT id FROM job")).containsExactly("1");
   }
