@@ -6,6 +6,6 @@
 
 **Cause.** Sync now runs such actions on purpose, as SQLite does for an application's own write. The changelog described that, but had no upgrade step for it.
 
-**Fix.** The changelog has the step. The behaviour is unchanged, so a fleet that omits the step still loses those rows.
+**Fix.** The changelog has the step. A fleet that omitted it still lost those rows, until [upg70](upg70-upgrade-enables-local-cascade.md).
 
 **Test.** `tests/system/upgrade/local_cascade_deletes_rows_after_upgrade.py`. It first asserted that the rows stay without a step, and now follows the step.

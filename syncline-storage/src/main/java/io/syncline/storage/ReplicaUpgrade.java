@@ -17,6 +17,7 @@ import io.syncline.storage.capture.EnforcingIndexUpgrade;
 import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.localtrigger.ActionlessTriggers;
 import io.syncline.storage.log.AppliedVectorStore;
 import io.syncline.storage.migration.OldApplication;
 import io.syncline.storage.migration.ReplicaSchema;
@@ -131,6 +132,7 @@ final class ReplicaUpgrade {
     if (schema.findDrift().isEmpty()) {
       schema.reinstallCapture();
     }
+    ActionlessTriggers.recordTriggers(database);
     new MaskedWrites(database).recordRowClocks(schema, new ShadowFiles(schema)::getFile);
     new LateEditQueue(database).invalidateEarlierReviews(Integer.MAX_VALUE);
     if (version <= 2) {

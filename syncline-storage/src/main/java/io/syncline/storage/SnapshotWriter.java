@@ -12,6 +12,7 @@ import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.integrity.Differences;
+import io.syncline.storage.localtrigger.ActionlessTriggers;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.report.SyncProblem;
@@ -124,6 +125,7 @@ final class SnapshotWriter {
     new SyncProblem("", false).storeProblem(copy);
     copy.execute(
         "DELETE FROM _syncline_meta WHERE name IN ('last_sync_millis', 'last_sync_depot')");
+    ActionlessTriggers.clearNames(copy);
     // ANALYZE stores samples of index keys, which outlive their rows.
     copy.queryList(
             "SELECT name FROM sqlite_schema WHERE name GLOB 'sqlite_stat[234]'",

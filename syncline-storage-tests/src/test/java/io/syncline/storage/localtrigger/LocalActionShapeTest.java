@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -225,6 +226,59 @@ class LocalActionShapeTest {
     String query = "SELECT * FROM local_line ORDER BY 1, 2";
     editAndCompare("INSERT INTO job SELECT value, 1 FROM json_each('[1, 2, 3, 4, 5, 6]')", query);
     editAndCompare("UPDATE job SET hours = hours + id", query);
+  }
+
+  /**
+   * The conversion of the file records the triggers. One that inserts the lines again needs the
+   * action, and the others must keep the application's value on every path.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "REPLACE INTO local_quote VALUES (new.id) | 1",
+        "DELETE FROM local_quote WHERE id = old.id; INSERT INTO local_quote VALUES (new.id) | 1",
+        "REPLACE INTO local_quote VALUES (new.id); INSERT OR IGNORE INTO local_line VALUES (new.id, 0) | 1",
+        "REPLACE INTO local_quote VALUES (new.id); INSERT INTO local_line VALUES (new.id, 0) | 0"
+      })
+  void triggerOfEarlierReleaseKeepsChildrenThatItDoesNotRefill(String bodySql, int expectedValue) {
+    createSchema(
+        Text.format(
+            """
+            CREATE TABLE job(id INTEGER PRIMARY KEY, hours INT);
+            CREATE TABLE local_quote(id INTEGER PRIMARY KEY);
+            CREATE TABLE local_line(id UNIQUE REFERENCES local_quote ON DELETE CASCADE, is_checked);
+            CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN INSERT INTO local_quote VALUES (new.id); INSERT INTO local_line VALUES (new.id, 0); END;
+            CREATE TRIGGER local_update AFTER UPDATE ON job BEGIN %s; END;
+            CREATE TRIGGER local_delete AFTER DELETE ON job BEGIN DELETE FROM local_quote WHERE id = old.id; END""",
+            bodySql));
+    Database laptop = fleet.laptop.getDatabase();
+    ActionlessTriggers.recordTriggers(laptop);
+    editAndCompare("INSERT INTO job VALUES (1, 0), (2, 0)");
+    for (String path : List.of("merge", "transform", "snapshot", "rebuild", "merge")) {
+      laptop.executeScript("UPDATE local_line SET is_checked = 1");
+      String sql = "UPDATE job SET hours = hours + 1";
+      Path snapshot = directory.resolve(path + ".db");
+      if (path.equals("transform")) {
+        fleet.migrate(sql);
+      } else {
+        fleet.editRows(fleet.headquarters, sql + "; DELETE FROM job WHERE id = 2");
+      }
+      if (path.equals("snapshot") || path.equals("rebuild")) {
+        fleet.headquarters.sealEdits();
+        fleet.headquarters.writeSnapshot(snapshot);
+        if (path.equals("rebuild")) {
+          fleet.laptop.rebuildFromSnapshot(snapshot, () -> {});
+        } else {
+          fleet.laptop.mergeSnapshot(snapshot);
+        }
+      }
+      fleet.syncAll();
+      assertThat(queryRows(laptop, "SELECT * FROM local_line"))
+          .as(path)
+          .containsExactly("1," + expectedValue);
+      assertThat(TriggerFailureLog.listWarnings(laptop)).as(path).hasSize(expectedValue);
+    }
   }
 
   private static String formatNewJob(int id, long code) {

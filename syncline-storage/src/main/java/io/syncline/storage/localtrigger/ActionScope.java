@@ -6,6 +6,7 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.localtrigger.ReferenceTrace.Event;
 import io.syncline.storage.sqlite.SqlPredicates;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ final class ActionScope {
   }
 
   static final String DETECTION_SQL = "SELECT _syncline_report_action() WHERE changes() > 0";
+
+  static final String IS_WITHHELD_SQL = "_syncline_is_action_withheld()";
 
   private Mode mode = Mode.UNRESTRICTED;
   private @Nullable ReferenceTrace trace;
@@ -64,6 +67,30 @@ final class ActionScope {
                   .isChildLeaving(
                       arguments.getInt(0), arguments.getString(1), arguments.getString(2), firing);
         });
+  }
+
+  /**
+   * {@code isWithheld} tells whether the running firing must run no ON DELETE action. {@code
+   * listener} runs if such an action would have reached a child.
+   */
+  static void defineWithholdingFunctions(
+      Database database, BooleanSupplier isWithheld, Runnable listener) {
+    SqlPredicates.defineFunction(
+        database, "_syncline_is_action_withheld", arguments -> isWithheld.getAsBoolean());
+    SqlPredicates.defineFunction(
+        database,
+        "_syncline_report_withholding",
+        arguments -> {
+          listener.run();
+          return true;
+        });
+  }
+
+  /** Returns the statement that reports a withheld action if {@code childrenSql} has a row. */
+  static String formatWithholdingReport(String childrenSql) {
+    return Text.format(
+        "SELECT _syncline_report_withholding() WHERE iif(%s, EXISTS (%s), 0)",
+        IS_WITHHELD_SQL, childrenSql);
   }
 
   /** Returns a call of {@link ReferenceTrace#addEvent}. */

@@ -61,6 +61,7 @@ public final class ActionTriggers {
   private @Nullable RecursionGuards activeGuards;
   private String activeConditionSql = "1";
   private Mode activeMode = Mode.UNRESTRICTED;
+  private boolean canWithholdActions;
 
   /** Finds the actions that writes of {@code writtenNames} can run. */
   public ActionTriggers(Database database, Collection<String> writtenNames) {
@@ -84,6 +85,18 @@ public final class ActionTriggers {
             reference ->
                 reference.event().equals("DELETE")
                     && !childNames.contains(foldCase(reference.childName())));
+  }
+
+  /** Lets {@link ActionScope} withhold the ON DELETE actions of a firing. */
+  void enableWithholding() {
+    canWithholdActions = true;
+  }
+
+  List<String> listDeleteActionChildren() {
+    return references.keySet().stream()
+        .filter(reference -> reference.event().equals("DELETE"))
+        .map(reference -> foldCase(reference.childName()))
+        .toList();
   }
 
   public boolean isEmpty() {
@@ -371,6 +384,14 @@ public final class ActionTriggers {
         reference.action().equals(NO_ACTION)
             ? ""
             : formatRestriction(reference, columns, childName);
+    String reportSql = "";
+    if (canWithholdActions && isDelete && !reference.action().equals(NO_ACTION)) {
+      restriction += " AND NOT " + ActionScope.IS_WITHHELD_SQL;
+      reportSql =
+          ActionScope.formatWithholdingReport(
+                  Text.format("SELECT 1 FROM %s WHERE %s", childName, isChild))
+              + "; ";
+    }
     String body;
     if (reference.action().equals(NO_ACTION)) {
       body = "SELECT 0";
@@ -408,7 +429,7 @@ public final class ActionTriggers {
         quoteIdentifier(reference.parentName()),
         activeConditionSql,
         isDelete ? "1" : joinColumns(columns, "OLD.%2$s IS NOT NEW.%2$s", " OR "),
-        children == null ? body : body + "; " + children.formatRelease());
+        reportSql + (children == null ? body : body + "; " + children.formatRelease()));
   }
 
   /** The arguments of {@code template} are the components of a {@link ColumnPair}. */

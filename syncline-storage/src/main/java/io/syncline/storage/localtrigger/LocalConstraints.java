@@ -30,6 +30,7 @@ final class LocalConstraints {
   private final Runnable reloadListener;
   private final ActionTriggers actions;
   private final List<SchemaObject> checkedTables;
+  private final Set<String> actionlessNames;
 
   /** {@code reloadListener} runs after each reload of the schema. */
   LocalConstraints(Database database, List<SchemaObject> triggers, Runnable reloadListener) {
@@ -47,6 +48,20 @@ final class LocalConstraints {
     actions.restrictDeleteActions(
         listFilledNames(Stream.concat(objects.stream(), triggers.stream()).toList()));
     checkedTables = listCheckedTables(List.copyOf(writtenNames));
+    actionlessNames = hasActions() ? ActionlessTriggers.readNames(database) : Set.of();
+    if (!actionlessNames.isEmpty()) {
+      actions.enableWithholding();
+    }
+  }
+
+  /** Returns whether {@code triggerName} is one of the {@link ActionlessTriggers}. */
+  boolean isActionless(String triggerName) {
+    return actionlessNames.contains(SqlText.foldCase(triggerName));
+  }
+
+  /** Returns the case-folded names of the tables that an ON DELETE action can write. */
+  List<String> listDeleteActionChildren() {
+    return actions.listDeleteActionChildren();
   }
 
   /** Uses the baseline, because sync can have removed capture. An empty copy has no baseline. */
@@ -61,7 +76,7 @@ final class LocalConstraints {
   }
 
   /** Returns the case-folded names of the tables into which a trigger inserts. */
-  private static Set<String> listFilledNames(List<SchemaObject> objects) {
+  static Set<String> listFilledNames(List<SchemaObject> objects) {
     Set<String> names = new TreeSet<>();
     for (SchemaObject trigger : objects.stream().filter(SchemaObject::isTrigger).toList()) {
       for (TokenCursor cursor = new TokenCursor(trigger.parseSql().getTokens());

@@ -402,6 +402,15 @@ public final class TriggerMonitor {
     StepLimit stepLimit = database.getStepLimit();
     guards = new RecursionGuards(database, "_of_firing");
     actionScope.defineFunctions(database, () -> runningFiring);
+    ActionScope.defineWithholdingFunctions(
+        database,
+        () ->
+            runningFiring != null
+                && constraints != null
+                && constraints.isActionless(runningFiring.triggerName()),
+        () ->
+            failureLog.addFailure(
+                Objects.requireNonNull(runningFiring), ActionlessTriggers.PROBLEM));
     SqlPredicates.defineFunction(
         database,
         RUNS_ACTIONS_FUNCTION,

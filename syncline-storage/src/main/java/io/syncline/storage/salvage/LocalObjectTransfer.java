@@ -7,6 +7,7 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
+import io.syncline.storage.localtrigger.ActionlessTriggers;
 import io.syncline.storage.schema.ApplicationStubs;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.schema.TableInfo;
@@ -86,6 +87,7 @@ final class LocalObjectTransfer {
                       incompleteTables.stream()
                           .noneMatch(other -> other.getName().equals(table.getName())))
               .forEachOrdered(incompleteTables::add);
+          ActionlessTriggers.copyNames(copy.getDatabase(), database);
           ReadableCopy.copyHeaderFields(copy.getDatabase(), database, "application_id");
           if (hasSameSchema) {
             ReadableCopy.copyHeaderFields(copy.getDatabase(), database, "user_version");
