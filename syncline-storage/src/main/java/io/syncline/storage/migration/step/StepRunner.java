@@ -17,6 +17,7 @@ import io.syncline.storage.schema.SchemaObject;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Runs the steps of a migration on a replica without capture, or on any copy of its schema. */
 public final class StepRunner {
@@ -39,15 +40,32 @@ public final class StepRunner {
       Migration migration,
       List<MigrationStep> steps,
       FailureListener listener) {
+    runSteps(database, previous, migration, steps, listener, Runnable::run);
+  }
+
+  /** Passes each step to {@code wrapper}, which must run it. */
+  public static void runWrappedSteps(
+      Database database, Catalog previous, Migration migration, Consumer<Runnable> wrapper) {
+    runSteps(
+        database, previous, migration, migration.getSteps(), (table, column, key) -> {}, wrapper);
+  }
+
+  private static void runSteps(
+      Database database,
+      Catalog previous,
+      Migration migration,
+      List<MigrationStep> steps,
+      FailureListener listener,
+      Consumer<Runnable> wrapper) {
     Catalog catalog = migration.getCatalog();
     Map<Integer, TableRedefinition> redefinitions =
         TableRedefinition.prepareTables(database, previous, migration);
     for (MigrationStep step : steps) {
       if (step instanceof RedefineTable redefinition) {
         TableRedefinition table = Objects.requireNonNull(redefinitions.get(redefinition.tableId()));
-        table.redefineTable(step.sql(), listener);
+        wrapper.accept(() -> table.redefineTable(step.sql(), listener));
       } else {
-        executeSql(database, step.sql());
+        wrapper.accept(() -> executeSql(database, step.sql()));
       }
     }
     if (catalog.getUserVersion() != previous.getUserVersion()) {
