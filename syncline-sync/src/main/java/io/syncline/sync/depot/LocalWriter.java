@@ -32,7 +32,12 @@ final class LocalWriter {
   /** Tells whether anything is unsent without waiting for a running merge. */
   private final StorageWorker<Replica> outboxReader;
 
+  /** They wait until the sender is idle, so it gets no other request meanwhile. */
   private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
+
+  /** They wait for the push that follows that of {@link #waiters}. */
+  private final List<CompletableFuture<Boolean>> nextWaiters = new ArrayList<>();
+
   private @Nullable Session session;
   private @Nullable String problem;
 
@@ -102,6 +107,8 @@ final class LocalWriter {
       session = null;
       services.getApplier().setWritePauseAllowed(false);
     }
+    waiters.addAll(nextWaiters);
+    nextWaiters.clear();
     releaseWaiters();
   }
 
@@ -113,7 +120,9 @@ final class LocalWriter {
 
   /** Also finds batches that a snapshot or another process has sealed. */
   void pushAllBatches() {
-    if (session != null && session.isClockCheckStored) {
+    if (session != null && session.isClockCheckStored && waiters.isEmpty()) {
+      waiters.addAll(nextWaiters);
+      nextWaiters.clear();
       session.sender.pushAllBatches();
     }
   }
@@ -175,7 +184,7 @@ final class LocalWriter {
 
   private CompletableFuture<Boolean> awaitPush() {
     CompletableFuture<Boolean> waiter = new CompletableFuture<>();
-    waiters.add(waiter);
+    nextWaiters.add(waiter);
     pushAllBatches();
     return waiter;
   }
@@ -208,6 +217,9 @@ final class LocalWriter {
       if (equals(session) && sender.isIdle()) {
         problem = null;
         releaseWaiters();
+        if (!nextWaiters.isEmpty()) {
+          pushAllBatches();
+        }
       }
     }
 
