@@ -50,7 +50,7 @@ None of these was measured.
 
 Headquarters applies a late edit before it corrects it, since a correction is computed against its live rows. Its snapshots pass that state on.
 So does the snapshot of a waiting depot, to a site that has migrated.
-A rebuild after a revocation and the replacement of a corrupt file do not wait, nor does a restored site for the own edits that it regains. These are late20 in the known issues.
+A rebuild after a revocation and the replacement of a corrupt file do not wait, nor does a restored site for the own edits that it regains. These are [late20](bugs/late20-headquarters-shows-placeholders.md).
 
 Two costs are open bugs: [late23](bugs/late23-snapshot-needs-headquarters.md) and
 [late24](bugs/late24-migration-needs-headquarters.md).
