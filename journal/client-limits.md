@@ -26,6 +26,7 @@ The other statements that fail since 0.4.0 are those that touch an exempt row or
 
 **An old driver outside Linux (upg73).** The released driver holds only SQLite's own locks, as a plain client does, and that client may stay connected.
 Listing another process's threads needs native code for each system, which nothing here can run.
+`tests/system/upgrade/upgrade_misses_invisible_driver.py` shows the bug on Linux, from another PID namespace.
 
 ## No promise is broken
 

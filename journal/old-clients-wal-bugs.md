@@ -17,8 +17,11 @@ So the race needs two plain connections. These can take all four steps while no 
 
 **Power loss on macOS.** `fullfsync` belongs to a connection, and no trigger can set it.
 
-**Decision.** The application guide states both conditions, and its examples and the example programs set `fullfsync`. Nothing was run on macOS, and the race was not reproduced for this entry.
+**Decision.** The application guide states both conditions, and its examples and the example programs set `fullfsync`. Nothing was run on macOS.
 A warning is no fix, so both stay known issues (client60, client61).
+
+**Tests.** In `tests/system/capture`, `old_client_checkpoint_loses_commit.py` stops a checkpoint of SQLite 3.40 after step 2, and loses a commit.
+`plain_client_lacks_full_fsync.py` shows only that the setting is off, because Linux cannot show that loss.
 
 **Review.** An independent, model-run review accepts the argument for two plain connections as a proof. That Syncline's own writes never take step 3 rests on reading, and on
 [one run of 150 s](write-scheduling.md#restarting-the-wal). `fullfsync` has no proof: no trigger can set it, but nothing else was examined.

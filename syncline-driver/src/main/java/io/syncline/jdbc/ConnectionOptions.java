@@ -65,7 +65,6 @@ record ConnectionOptions(
     sqliteProperties.remove("password");
     sqliteProperties.remove("application_id");
     SQLiteConfig config = new SQLiteConfig(sqliteProperties);
-    config.resetOpenMode(SQLiteOpenMode.CREATE);
     config.setOpenMode(SQLiteOpenMode.NOMUTEX); // sqlite-jdbc already serializes native calls.
     config.setJournalMode(SQLiteConfig.JournalMode.WAL);
     config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
@@ -73,6 +72,12 @@ record ConnectionOptions(
     config.setBusyTimeout(busyTimeoutMillis);
     config.setExplicitReadOnly(false);
     return config.toProperties();
+  }
+
+  /** Returns a URI that does not create {@code file}. ATTACH inherits only the open flags. */
+  String formatUri(Path file) {
+    int flags = new SQLiteConfig(createSqliteProperties()).getOpenModeFlags();
+    return Database.toUri(file) + ((flags & SQLiteOpenMode.READWRITE.flag) != 0 ? "?mode=rw" : "");
   }
 
   private static Path parseDirectory(String text) throws SQLException {

@@ -49,7 +49,7 @@ final class GeneratedKeys {
       throws SQLException {
     SqlStatement parsed = SqlStatement.parse(statement.text());
     Optional<InsertTarget> target = InsertTarget.findTarget(parsed);
-    if (target.isEmpty()) {
+    if (target.isEmpty() || (columnNames.length > 0 && !target.get().isOrdinaryTable(connection))) {
       return Optional.empty();
     }
     List<String> names =

@@ -6,6 +6,7 @@ import io.syncline.core.sql.TokenCursor;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The table or view of an insert. {@code schemaName} is empty for an unqualified name. */
 record InsertTarget(String schemaName, String tableName) {
@@ -36,6 +37,18 @@ record InsertTarget(String schemaName, String tableName) {
         .queryDefinition(
             this, "SELECT origin FROM " + formatPragmaCall("index_list"), listArguments())
         .contains("pk");
+  }
+
+  /** Returns false for a view or a virtual table, whose RETURNING clause has no assigned key. */
+  boolean isOrdinaryTable(SynclineConnection connection) throws SQLException {
+    List<String> types =
+        connection.queryDefinition(
+            this,
+            "SELECT type FROM pragma_table_list(?1) WHERE ?2 = '' OR schema = ?2 COLLATE NOCASE"
+                + " ORDER BY schema <> 'temp'",
+            tableName,
+            schemaName);
+    return !types.isEmpty() && !Set.of("view", "virtual").contains(types.get(0));
   }
 
   private String formatPragmaCall(String pragmaName) {

@@ -41,7 +41,7 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
   @Override
   public ResultSet executeQuery() throws SQLException {
     keyRows.clear();
-    ResultSet rows = callWithCurrentKey(super::executeQuery);
+    ResultSet rows = super.executeQuery();
     keyRows.addAll(
         ((SynclineConnection) conn).getOpenQueries().readLastColumns(this, keyColumnNames.size()));
     hideKeyColumns();
@@ -116,9 +116,11 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
     return GeneratedKeys.createResultSet(keyColumnNames, keyRows);
   }
 
-  private <T> T callWithCurrentKey(SqlCall<T> call) throws SQLException {
+  /** The key comes first, because the text with the previous key may no longer compile. */
+  @Override
+  void refreshProgram() throws SQLException {
     runIfSchemaChanged(this::prepareForCurrentKey);
-    return call.call();
+    super.refreshProgram();
   }
 
   /**
@@ -129,7 +131,9 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
     if (insert == null || insert.statement().text().equals(sql) || isClosed()) {
       return false;
     }
+    ((SynclineConnection) conn).discardStaleSchema();
     compileSql(insert.statement().text());
+    rs.colsMeta = null;
     List<String> names = List.of(pointer.<String[], SQLException>safeRun(DB::column_names));
     columnCount = names.size();
     keyColumnNames = names.subList(columnCount - insert.keyColumnCount(), columnCount);
@@ -140,13 +144,14 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
    * Runs the statement with {@code parameters} in the open transaction, and returns the row count.
    */
   int insertRows(@Nullable Object[] parameters) throws SQLException {
+    refreshProgram();
     batch = parameters;
     return insertRows();
   }
 
   private int insertRows() throws SQLException {
     rs.colsMeta = null; // sqlite-jdbc then reads all column names again.
-    List<Object[]> rows = callWithCurrentKey(this::queryRows);
+    List<Object[]> rows = queryRows();
     for (Object[] row : rows) {
       keyRows.add(Arrays.copyOfRange(row, row.length - keyColumnNames.size(), row.length));
     }

@@ -234,7 +234,8 @@ final class StatementGuard {
     }
     if (statement.changesReplicatedSchema()
         && !targetsTemporaryObject(statement)
-        && !dropsObjectOfLocalTable(statement)) {
+        && !dropsObjectOfLocalTable(statement)
+        && !targetsAbsentObject(statement)) {
       throw new SQLException(
           Text.format(
               "cannot create, alter or drop %s: the replicated schema changes only by migration."
@@ -243,12 +244,34 @@ final class StatementGuard {
               statement.getObjectName()));
     } else if (statement.containsSequence("CREATE", "UNIQUE", "INDEX")
         && !SqlText.isLocalName(statement.getTableName())
-        && !targetsTemporaryObject(statement)) {
+        && !targetsTemporaryObject(statement)
+        && !targetsAbsentObject(statement)) {
       throw new SQLException(
           Text.format(
               "a local UNIQUE index on the replicated table %s would make merges fail; drop UNIQUE",
               statement.getTableName()));
     }
+  }
+
+  /**
+   * Returns whether {@code statement} needs an object that the main database lacks, and so cannot
+   * change that database. An earlier statement of its script can create the object, so {@link
+   * #checkDefinition} decides again.
+   */
+  private boolean targetsAbsentObject(SqlStatement statement) throws SQLException {
+    return !createsTableOrView(statement)
+        && !SqlText.isLocalName(statement.getTableName())
+        && connection
+            .queryTexts(
+                "SELECT name FROM main.sqlite_schema WHERE name = ? COLLATE NOCASE",
+                statement.getTableName())
+            .isEmpty();
+  }
+
+  private static boolean createsTableOrView(SqlStatement statement) {
+    return statement.getKind() == StatementKind.CREATE_TABLE
+        || statement.getKind() == StatementKind.CREATE_VIRTUAL_TABLE
+        || statement.getKind() == StatementKind.CREATE_VIEW;
   }
 
   /** An index or trigger of a local table is local, whatever its own name. */
@@ -266,10 +289,7 @@ final class StatementGuard {
 
   /** An unqualified name resolves to a TEMP object first, except in the object being created. */
   private boolean targetsTemporaryObject(SqlStatement statement) throws SQLException {
-    if (statement.containsSequence("main", ".")
-        || statement.getKind() == StatementKind.CREATE_TABLE
-        || statement.getKind() == StatementKind.CREATE_VIRTUAL_TABLE
-        || statement.getKind() == StatementKind.CREATE_VIEW) {
+    if (statement.containsSequence("main", ".") || createsTableOrView(statement)) {
       return false;
     }
     String type =

@@ -72,7 +72,8 @@ public final class Syncline implements AutoCloseable {
     } catch (SynclineException e) {
       throw new SQLException(e.getMessage(), e);
     }
-    return SynclineDriver.openConnection(directory, getOpenSite().getClock());
+    return SynclineConnection.open(
+        ConnectionOptions.createDefault(directory), getOpenSite().getClock(), schemaVersion);
   }
 
   /** Syncs continuously, reconnecting after every failure. Returns at once. */

@@ -68,14 +68,15 @@ final class SynclineConnection extends JDBC4Connection {
   /** The driver's own queries by their SQL. */
   private final Map<String, JDBC4PreparedStatement> internalQueries = new HashMap<>();
 
-  private SynclineConnection(SharedSite site, SharedDatabase database, ConnectionOptions options)
+  private SynclineConnection(
+      SharedSite site, SharedDatabase database, ConnectionOptions options, int schemaVersion)
       throws SQLException {
     super(
         ConnectionOptions.URL_PREFIX + options.directory(),
-        Database.toUri(site.getDatabaseFile()),
+        options.formatUri(site.getDatabaseFile()),
         options.createSqliteProperties());
     this.site = site;
-    transactions = new TransactionControl(this, site, database, openQueries);
+    transactions = new TransactionControl(this, site, database, openQueries, schemaVersion);
     guard = new StatementGuard(this, transactions::recordOtherDatabase);
     isInitialized = true;
     getDatabase()._exec(Database.ENABLE_FULL_FSYNC_SQL);
@@ -90,6 +91,12 @@ final class SynclineConnection extends JDBC4Connection {
   }
 
   static Connection open(ConnectionOptions options, Clock clock) throws SQLException {
+    return open(options, clock, options.schemaVersion().orElse(0));
+  }
+
+  /** {@code schemaVersion} is the application's, or 0. Only {@code options} can pin the site. */
+  static Connection open(ConnectionOptions options, Clock clock, int schemaVersion)
+      throws SQLException {
     SharedSite site = null;
     try {
       site = SharedSite.acquire(options.directory(), clock);
@@ -102,7 +109,8 @@ final class SynclineConnection extends JDBC4Connection {
       if (options.isSyncEnabled()) {
         site.getSync().startWatching();
       }
-      Connection connection = new SynclineConnection(site, site.getDatabase(), options);
+      Connection connection =
+          new SynclineConnection(site, site.getDatabase(), options, schemaVersion);
       site = null;
       return connection;
     } catch (SynclineException e) {
@@ -267,6 +275,21 @@ final class SynclineConnection extends JDBC4Connection {
       schemaGeneration++;
     }
     return schemaGeneration;
+  }
+
+  /**
+   * SQLite compiles against its cached schema. It checks that cache after a missing table or
+   * column, but not after a conflict target that does not match. Unlike a query, this leaves no
+   * snapshot in a deferred transaction.
+   */
+  void discardStaleSchema() throws SQLException {
+    try {
+      new JDBC4PreparedStatement(this, "SELECT 1 FROM main._syncline_absent_table").close();
+    } catch (SQLException e) {
+      if (e.getErrorCode() != SQLiteErrorCode.SQLITE_ERROR.code) {
+        throw e;
+      }
+    }
   }
 
   private String querySite(String sql) throws SQLException {

@@ -68,7 +68,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     if (cached != null || !UpsertRewriter.mayBeUpsert(statement)) {
       return cached;
     }
-    while (true) {
+    for (boolean isRetry = false; ; isRetry = true) {
       String rewrittenSql = connection.getUpsertRewriter().rewriteSql(statement.text());
       try {
         JDBC4PreparedStatement compiled = new JDBC4PreparedStatement(connection, rewrittenSql);
@@ -76,9 +76,11 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
             compiled.pointer, compiled.getParameterCount(), rewrittenSql);
       } catch (SQLException e) {
         // A merge can have changed the predicate since the rewrite.
-        if (rewrittenSql.equals(connection.getUpsertRewriter().rewriteSql(statement.text()))) {
+        if (isRetry
+            && rewrittenSql.equals(connection.getUpsertRewriter().rewriteSql(statement.text()))) {
           throw e;
         }
+        connection.discardStaleSchema();
       }
     }
   }
@@ -94,7 +96,8 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
     }
   }
 
-  private void refreshConflictTargets() throws SQLException {
+  /** Compiles the statement again if the current schema needs another text. */
+  void refreshProgram() throws SQLException {
     if (mayBeUpsert
         && !pointer.isClosed()
         && !compiledSql.equals(connection.getUpsertRewriter().getExecutableSql(sql))) {
@@ -136,7 +139,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
         this,
         checkedSql,
         () -> {
-          refreshConflictTargets();
+          refreshProgram();
           return call.call();
         });
   }
@@ -256,7 +259,7 @@ class SynclinePreparedStatement extends JDBC4PreparedStatement implements OpenQu
             checkOpen();
             getDatabase().prepare(this); // SQLite applies defer_foreign_keys when it compiles it.
           }
-          refreshConflictTargets();
+          refreshProgram();
           return call.call();
         });
   }

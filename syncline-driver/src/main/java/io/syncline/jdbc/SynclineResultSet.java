@@ -72,12 +72,16 @@ final class SynclineResultSet extends JDBC4ResultSet {
   @Override
   public boolean next() throws SQLException {
     boolean hasRow;
-    synchronized (getDatabase()) { // Another thread's write can detach or abort the query.
-      if (isAborted) {
-        throw new SQLException(
-            "the result was closed by an error or a cancellation; run the query again");
+    // Another thread's write can detach or abort the query. A function in the query can run SQL,
+    // which needs the connection's monitor, and every other thread locks that one first.
+    synchronized (stmt.conn) {
+      synchronized (getDatabase()) {
+        if (isAborted) {
+          throw new SQLException(
+              "the result was closed by an error or a cancellation; run the query again");
+        }
+        hasRow = super.next();
       }
-      hasRow = super.next();
     }
     if (locks != null && (!hasRow || locks.hasKnownLoss())) {
       ConnectionLocks unverifiedLocks = locks;

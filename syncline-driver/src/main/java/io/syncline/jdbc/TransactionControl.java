@@ -49,7 +49,9 @@ final class TransactionControl {
   private final SharedSite site;
   private final SharedDatabase sharedDatabase;
   private final OpenQueries openQueries;
+  private final WriteTargets writeTargets;
   private final WalRestartControl restarts;
+  private final ApplicationVersion applicationVersion;
   private final ConnectionLocks locks;
   private final LocalTriggerGuard triggerGuard;
   private final WriteLockLease lease;
@@ -83,7 +85,8 @@ final class TransactionControl {
       SynclineConnection connection,
       SharedSite site,
       SharedDatabase sharedDatabase,
-      OpenQueries openQueries)
+      OpenQueries openQueries,
+      int schemaVersion)
       throws SQLException {
     this.connection = connection;
     database = connection.getDatabase();
@@ -93,12 +96,18 @@ final class TransactionControl {
     this.site = site;
     this.sharedDatabase = sharedDatabase;
     this.openQueries = openQueries;
+    writeTargets = new WriteTargets(connection, site);
     restarts =
         new WalRestartControl(
-            connection, site.getDatabaseFile(), openQueries, sharedDatabase.getWalVerifier());
+            connection,
+            site.getDatabaseFile(),
+            openQueries,
+            sharedDatabase.getWalVerifier(),
+            writeTargets);
     locks = new ConnectionLocks(connection, site, sharedDatabase.getLockMonitor(), openQueries);
     triggerGuard = new LocalTriggerGuard(connection, site.getDatabaseFile());
-    lease = new WriteLockLease(connection, restarts, locks);
+    applicationVersion = new ApplicationVersion(connection, site, restarts, schemaVersion);
+    lease = new WriteLockLease(connection, applicationVersion, locks);
   }
 
   WriteLockLease getLease() {
@@ -269,10 +278,14 @@ final class TransactionControl {
       try {
         prepareTransaction(sql);
         hasConfirmedCommit = false;
-        if (access == Access.WRITE
-            && !isTransactionExpected
-            && (!hasOtherDatabase || triggerGuard.targetsMainDatabase())) {
-          return callInOwnTransaction(statement);
+        if (access == Access.WRITE && !isTransactionExpected) {
+          if (!hasOtherDatabase || triggerGuard.targetsMainDatabase()) {
+            return callInOwnTransaction(statement, /* locksAttached= */ true);
+          } else if (applicationVersion.isSet()
+              && sql.definition() == null
+              && writeTargets.canWriteMainDatabase(sql)) {
+            return callInOwnTransaction(statement, /* locksAttached= */ false);
+          }
         }
 
         T result =
@@ -281,7 +294,7 @@ final class TransactionControl {
                 : statement.call();
         if (access == Access.BEGIN) {
           database._exec("ROLLBACK");
-          restarts.beginImmediateTransaction();
+          applicationVersion.beginWriteTransaction(/* locksAttached= */ true);
         }
         return result;
       } catch (SQLiteException e) {
@@ -339,6 +352,9 @@ final class TransactionControl {
         triggerGuard.checkCommit();
       }
       locks.checkCommit();
+      if (isCommit(sql) && !isImmediate && isInTransaction()) {
+        applicationVersion.checkDeferredCommit();
+      }
     }
     triggerGuard.recordChange(sql.definition());
     hasDefinition |= sql.definition() != null;
@@ -365,7 +381,7 @@ final class TransactionControl {
     }
     sharedDatabase.anchorClock();
     if (!isAutoCommit) {
-      restarts.beginImmediateTransaction();
+      applicationVersion.beginWriteTransaction(/* locksAttached= */ true);
       startWriteTransaction();
       if (access == Access.READ) {
         lease.startLease();
@@ -373,13 +389,16 @@ final class TransactionControl {
         locks.keepWriteLock();
       }
     } else if (access == Access.WRITE && site.claimCommitPoint()) {
-      callInOwnTransaction(this::recordCommitPoint);
+      callInOwnTransaction(this::recordCommitPoint, /* locksAttached= */ true);
+    } else if (access == Access.BEGIN_DEFERRED || access == Access.SAVEPOINT) {
+      applicationVersion.prepareDeferredTransaction();
     }
   }
 
   /** Like auto-commit, it also commits what a statement with OR FAIL wrote before it failed. */
-  private <T> T callInOwnTransaction(SqlCall<T> statement) throws SQLException {
-    restarts.beginImmediateTransaction();
+  private <T> T callInOwnTransaction(SqlCall<T> statement, boolean locksAttached)
+      throws SQLException {
+    applicationVersion.beginWriteTransaction(locksAttached);
     try {
       locks.keepWriteLock();
       T result;

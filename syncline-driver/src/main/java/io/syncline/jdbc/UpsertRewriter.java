@@ -69,15 +69,16 @@ final class UpsertRewriter {
    */
   <T> T callWithCurrentTargets(OpenQueries.Query statement, CheckedSql sql, SqlCall<T> execution)
       throws SQLException {
-    while (true) {
+    for (boolean isRetry = false; ; isRetry = true) {
       try {
         return execution.call();
       } catch (SQLException e) {
         if (!String.valueOf(e.getMessage()).contains(TARGET_MISMATCH_MESSAGE)
             || !mayBeUpsert(sql)
-            || connection.readSchemaGeneration() == cachedSchemaGeneration) {
+            || (isRetry && connection.readSchemaGeneration() == cachedSchemaGeneration)) {
           throw e;
         }
+        connection.discardStaleSchema();
         statement.recompileIfClosed();
       }
     }

@@ -25,15 +25,24 @@ final class WalRestartControl implements AutoCloseable {
   private static final String UNSAFE_WRITE_PROBLEM =
       "nothing was written, because a crash could undo it";
 
+  /** Takes the write lock of one database. It changes no row, and keeps {@code changes()}. */
+  private static final String LOCK_MAIN_SQL = "PRAGMA main.incremental_vacuum(1)";
+
   private final SynclineConnection connection;
   private final OpenQueries openQueries;
   private final WalGuard guard;
   private final RestartBarrier barrier;
   private final WalVerifier verifier;
+  private final WriteTargets writeTargets;
   private boolean hasBusyHandler;
 
   WalRestartControl(
-      SynclineConnection connection, Path file, OpenQueries openQueries, WalVerifier verifier) {
+      SynclineConnection connection,
+      Path file,
+      OpenQueries openQueries,
+      WalVerifier verifier,
+      WriteTargets writeTargets) {
+    this.writeTargets = writeTargets;
     this.verifier = verifier;
     this.connection = connection;
     this.openQueries = openQueries;
@@ -42,16 +51,21 @@ final class WalRestartControl implements AutoCloseable {
   }
 
   /**
-   * Runs BEGIN IMMEDIATE once no restart is due and recovery would keep a commit. If it throws, no
-   * transaction is open.
+   * Begins a transaction with the write lock, once no restart is due and recovery would keep a
+   * commit. If it throws, no transaction is open.
+   *
+   * @param locksAttached whether it also locks the attached databases, like BEGIN IMMEDIATE
    */
-  void beginImmediateTransaction() throws SQLException {
+  void beginWriteTransaction(boolean locksAttached) throws SQLException {
     waitUntil(
         () -> {
           awaitValidChecksums(UNSAFE_WRITE_PROBLEM);
-          connection.getDatabase()._exec("BEGIN IMMEDIATE");
+          connection.getDatabase()._exec(locksAttached ? "BEGIN IMMEDIATE" : "BEGIN");
           boolean isSafe = false;
           try {
+            if (!locksAttached) {
+              connection.getDatabase()._exec(LOCK_MAIN_SQL);
+            }
             connection.checkNotCancelled();
             isSafe = !guard.isRestartDue() && verifier.verifyChecksums();
           } finally {
@@ -149,6 +163,8 @@ final class WalRestartControl implements AutoCloseable {
   private boolean writesMainDatabase(CheckedSql statement) throws SQLException {
     if (statement.access() != CheckedSql.Access.WRITE) {
       return statement.access().isMaintenance();
+    } else if (statement.definition() == null) {
+      return writeTargets.canWriteMainDatabase(statement);
     }
     try (PreparedStatement query =
             new JDBC4PreparedStatement(connection, "EXPLAIN " + statement.text());

@@ -28,7 +28,7 @@ import org.sqlite.jdbc4.JDBC4PreparedStatement;
 final class WriteLockLease {
   private static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int INSTRUCTIONS_PER_CHECK = 10_000;
-  private static final String SERIALIZATION_FAILURE_STATE = "40001";
+  static final String SERIALIZATION_FAILURE_STATE = "40001";
 
   private enum State {
     /** There is no transaction, or it keeps its locks until it ends. */
@@ -38,7 +38,7 @@ final class WriteLockLease {
   }
 
   private final SynclineConnection connection;
-  private final WalRestartControl restarts;
+  private final ApplicationVersion applicationVersion;
   private final ConnectionLocks locks;
   private final ReadSet readSet = new ReadSet();
   private State state = State.INACTIVE;
@@ -48,10 +48,11 @@ final class WriteLockLease {
   private boolean canStopQuery;
   private boolean hasStoppedQuery;
 
-  WriteLockLease(SynclineConnection connection, WalRestartControl restarts, ConnectionLocks locks)
+  WriteLockLease(
+      SynclineConnection connection, ApplicationVersion applicationVersion, ConnectionLocks locks)
       throws SQLException {
     this.connection = connection;
-    this.restarts = restarts;
+    this.applicationVersion = applicationVersion;
     this.locks = locks;
     ProgressHandler.setHandler(
         connection,
@@ -124,7 +125,7 @@ final class WriteLockLease {
       Optional<String> expectedHash = readSet.hashResults(connection);
       connection.getOpenQueries().detachQueries();
       connection.getDatabase()._exec("ROLLBACK");
-      restarts.beginImmediateTransaction();
+      applicationVersion.beginWriteTransaction(/* locksAttached= */ true);
       try {
         if (!readDataVersions().equals(dataVersions)
             && (expectedHash.isEmpty() || !expectedHash.equals(readSet.hashResults(connection)))) {

@@ -182,6 +182,18 @@ public final class ReplicaSchema implements SchemaHistory {
     }
   }
 
+  /** Attributes later edits to an application of {@code version}, if the site is pinned. */
+  public void switchApplication(int version) {
+    TriggerRetry.runWithRetries(
+        () ->
+            database.runInTransaction(
+                () -> {
+                  if (getApplicationVersion() != 0) {
+                    new OldApplication(database).setVersion(version, getCatalog());
+                  }
+                }));
+  }
+
   /** Returns the last known version that admits an application of {@code version}, or else that. */
   public int findCompatibleVersion(int version) {
     return IntStream.rangeClosed(Math.max(1, version), getLatestVersion())
