@@ -1,10 +1,10 @@
+import java.lang.management.ManagementFactory;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.concurrent.FutureTask;
-import java.lang.management.ManagementFactory;
 import org.sqlite.Function;
 
 /**
@@ -36,7 +36,8 @@ public final class QueryInFunction {
         });
     FutureTask<Integer> reader = new FutureTask<>(() -> sumCounts(connection));
     new Thread(reader).start();
-    while (!reader.isDone() && ManagementFactory.getThreadMXBean().findDeadlockedThreads() == null) {
+    while (!reader.isDone()
+        && ManagementFactory.getThreadMXBean().findDeadlockedThreads() == null) {
       Thread.sleep(10);
     }
     System.out.println("result=" + (reader.isDone() ? reader.get() : "deadlock"));

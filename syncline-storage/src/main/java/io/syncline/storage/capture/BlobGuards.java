@@ -27,11 +27,25 @@ final class BlobGuards {
 
   private final List<Guard> guards = new ArrayList<>();
 
-  void addTable(CapturedTable table) {
+  /**
+   * Omits the columns that one of {@code uniqueIndexes} already protects. Sequelize reports a
+   * column as unique only if its newest index is.
+   */
+  void addTable(Database database, CapturedTable table, List<UniqueIndex> uniqueIndexes) {
+    List<String> indexedNames = new ArrayList<>();
+    for (UniqueIndex index : uniqueIndexes) {
+      if (index.isPlain()) {
+        indexedNames.addAll(
+            database.queryList(
+                "SELECT name FROM pragma_index_info(?) WHERE name NOT NULL",
+                row -> row.getString(0),
+                index.constraint().indexName()));
+      }
+    }
     List<Column> keyColumns = table.table().getKeyColumns();
     String valueNames =
         table.table().getLiveColumns().stream()
-            .filter(column -> !keyColumns.contains(column))
+            .filter(column -> !keyColumns.contains(column) && !indexedNames.contains(column.name()))
             .map(column -> quoteIdentifier(column.name()))
             .collect(Collectors.joining(","));
     if (table.rowidKind() != RowidKind.NONE && !valueNames.isEmpty()) {

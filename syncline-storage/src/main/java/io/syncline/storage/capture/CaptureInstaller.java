@@ -71,7 +71,7 @@ final class CaptureInstaller {
     if (unique != null) {
       addGeneratedTriggers(table, unique.createCaptureTriggers());
     }
-    guards.addTable(table);
+    guards.addTable(database, table, indexes);
   }
 
   void installObjects() {
