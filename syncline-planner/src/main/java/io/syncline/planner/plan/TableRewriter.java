@@ -65,6 +65,14 @@ public final class TableRewriter {
     return rewriter.applyReplacements();
   }
 
+  /** Returns the SQL of {@code definition} with a CHECK for the NOT NULL of {@code columnNames}. */
+  public static String replaceNotNullByChecks(
+      TableDefinition definition, String tableName, List<String> columnNames) {
+    TableRewriter rewriter = new TableRewriter(definition);
+    columnNames.forEach(name -> rewriter.replaceNotNull(tableName, name));
+    return rewriter.applyReplacements();
+  }
+
   /** Returns the SQL of {@code definition} without its UNIQUE constraints. */
   public static String removeUniqueConstraints(TableDefinition definition) {
     TableRewriter rewriter = new TableRewriter(definition);

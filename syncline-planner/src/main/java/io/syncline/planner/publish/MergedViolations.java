@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.foldCase;
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.sql.ColumnDefinition;
 import io.syncline.core.sql.Constraint;
 import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
@@ -25,7 +26,9 @@ import io.syncline.storage.schema.TableInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -33,7 +36,8 @@ import java.util.stream.IntStream;
 
 /**
  * Lets a rebuild copy the rows with which merges have already violated a UNIQUE or CHECK
- * constraint. Plain SQLite never has such rows, so its failure on them says nothing about the file.
+ * constraint, or a NOT NULL that is stored as a CHECK. Plain SQLite never has such rows, so its
+ * failure on them says nothing about the file.
  */
 final class MergedViolations {
   private final ReplicaSchema source;
@@ -84,7 +88,8 @@ final class MergedViolations {
   void retryCopy(MigrationScript.Entry entry, Runnable execution, StorageException failure) {
     SqlStatement statement = entry.parsed();
     List<String> names = List.copyOf(statement.findWrittenTables());
-    if (!Diagnostics.describeError(failure).matches("(?s)(UNIQUE|CHECK) constraint failed.*")
+    if (!Diagnostics.describeError(failure)
+            .matches("(?s)(UNIQUE|CHECK|NOT NULL) constraint failed.*")
         || names.size() != 1
         || !statement.containsSequence("FROM")) {
       throw failure;
@@ -94,11 +99,16 @@ final class MergedViolations {
     if (database.queryLong("SELECT 1 FROM " + quoteIdentifier(table.name())) != 0) {
       throw failure;
     }
+    Map<String, Long> nullCounts = countMergedNulls(statement, table);
+    if (nullCounts.isEmpty() && Diagnostics.describeError(failure).startsWith("NOT NULL")) {
+      throw failure;
+    }
     Set<String> mergedValues = describeMergedViolations();
     if (mergedValues.isEmpty()) {
       throw failure;
     }
-    List<String> indexNames = relaxUniqueIndexes(table);
+    List<String> indexNames =
+        relaxUniqueIndexes(relaxNotNull(table, List.copyOf(nullCounts.keySet())));
     long ignoresChecks = database.queryLong("PRAGMA ignore_check_constraints");
     boolean hasCheckViolation =
         mergedValues.stream().anyMatch(text -> text.startsWith(Violation.Kind.CHECK.name()));
@@ -106,6 +116,12 @@ final class MergedViolations {
         "PRAGMA ignore_check_constraints = " + (hasCheckViolation ? 1 : ignoresChecks));
     execution.run();
     database.executeScript("PRAGMA ignore_check_constraints = " + ignoresChecks);
+    nullCounts.forEach(
+        (name, nullCount) -> {
+          if (countNulls(table.name(), name) > nullCount) {
+            throw failure;
+          }
+        });
     List<String> copiedValues =
         ignoresChecks == 0 ? describeCheckViolations(table) : new ArrayList<>();
     for (String name : indexNames) {
@@ -117,6 +133,60 @@ final class MergedViolations {
       }
     }
     checkViolations(entry, table, copiedValues, mergedValues);
+  }
+
+  /**
+   * Returns the NOT NULL columns of {@code table} for which a table that {@code statement} names
+   * has a column of that name whose NULLs violate a constraint, with the number of those NULLs.
+   */
+  private Map<String, Long> countMergedNulls(SqlStatement statement, SchemaObject table) {
+    Map<String, Long> nullCounts = new LinkedHashMap<>();
+    List<Violations.ConstraintCount> violations =
+        new Violations(source.getDatabase(), source.getCatalog()).countViolationsByConstraint();
+    for (ColumnDefinition column : TableDefinition.parse(table.sql()).columns()) {
+      violations.stream()
+          .filter(
+              count ->
+                  column.constraints().stream()
+                      .anyMatch(
+                          constraint ->
+                              constraint.kind() == Constraint.Kind.NOT_NULL
+                                  && constraint.conflictAction().matches("abort|fail|rollback")))
+          .filter(
+              count ->
+                  SqlText.isSameName(
+                      count.constraint(), quoteIdentifier(column.name()) + " IS NOT NULL"))
+          .filter(
+              count ->
+                  statement.getTokens().stream()
+                      .anyMatch(token -> SqlText.isSameName(token.getName(), count.tableName())))
+          .forEach(count -> nullCounts.merge(column.name(), count.rowCount(), Long::sum));
+    }
+    return nullCounts;
+  }
+
+  private long countNulls(String tableName, String columnName) {
+    return database.queryLong(
+        Text.format(
+            "SELECT count(*) FROM %s WHERE %s ISNULL",
+            quoteIdentifier(tableName), quoteIdentifier(columnName)));
+  }
+
+  /** Returns {@code table} after the NOT NULL of {@code columnNames} has become a CHECK. */
+  private SchemaObject relaxNotNull(SchemaObject table, List<String> columnNames) {
+    if (columnNames.isEmpty()) {
+      return table;
+    }
+    String sql =
+        TableRewriter.replaceNotNullByChecks(
+            TableDefinition.parse(table.sql()), table.name(), columnNames);
+    schemaEditor.accept(
+        () ->
+            database.execute(
+                "UPDATE sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?",
+                sql,
+                table.name()));
+    return table.withSql(sql);
   }
 
   private Set<String> describeMergedViolations() {
