@@ -18,7 +18,7 @@ public record DifferencePage(List<RowReference> rows, @Nullable RowReference las
   public static final RowReference START = new RowReference(-1, RowKey.MINIMUM);
 
   private static final long MAX_BYTES = 8 << 20;
-  private static final int ROW_OVERHEAD_BYTES = 200;
+  private static final long ROW_OVERHEAD_BYTES = 200;
 
   /**
    * Reads the rows after {@code previousRow} whose {@code repaired_millis} is one of two states.
