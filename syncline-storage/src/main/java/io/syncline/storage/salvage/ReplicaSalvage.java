@@ -9,6 +9,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.DroppedValues;
+import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.conflict.Conflicts;
@@ -175,6 +176,9 @@ public final class ReplicaSalvage {
       }
     }
     tryMigrateTarget(/* awaitsClocks= */ false);
+    // Those migrations have opened shadows beside the snapshot, which already have its late edits.
+    // Without their records, headquarters reopens its own shadows and queues the edits they lack.
+    target.runWithoutFsync(new LateEditQueue(target.getDatabase())::clear);
     report.tryStep(UNSENT_EDITS, new SealedBatchTransfer(copy, target, report)::copyBatches);
     SalvageReport.tryStep(() -> logReplay.accept(target));
     boolean isOutboxValid =
