@@ -120,9 +120,7 @@ class Checker:
             if len(visibilities) == 2:
                 self.add_violation("PARTIAL_TRANSACTION", site, message)
             elif visibilities == {True} and author in first_missing_ids:
-                is_reset = write["site"] == site and author[1] < self.count_resets(read)
-                rule = "TRANSACTION_ORDER" + (":rec13" if is_reset else "")
-                self.add_violation(rule, site, f"{message} without id={first_missing_ids.pop(author)}")
+                self.add_violation("TRANSACTION_ORDER", site, f"{message} without id={first_missing_ids.pop(author)}")
             elif visibilities == {False}:
                 first_missing_ids.setdefault(author, write["id"])
                 if read["kind"] == "final":
