@@ -186,6 +186,40 @@ class LocalActionShapeTest {
     }
   }
 
+  /**
+   * Two lines exchange their jobs, and new jobs take both codes, so the changes wait for each other
+   * in a cycle. The third line is deleted with its job.
+   */
+  @ParameterizedTest
+  @CsvSource({"'', false", "'', true", "REFERENCES job, false", "REFERENCES job, true"})
+  void keepsChildrenThatExchangeReplacedParents(String constraintSql, boolean hasSurrogateKey) {
+    createSchema(
+        Text.format(
+            """
+            CREATE TABLE job(id INTEGER PRIMARY KEY, code INT UNIQUE);
+            CREATE TABLE line(id INTEGER PRIMARY KEY, job_id INT %1$s);
+            CREATE TABLE local_job(name INTEGER PRIMARY KEY, job_id);
+            CREATE TABLE local_line(id INTEGER PRIMARY KEY, owner REFERENCES local_job ON DELETE CASCADE, is_checked);
+            CREATE TRIGGER local_job_insert AFTER INSERT ON job BEGIN INSERT INTO local_job VALUES (%2$s, new.id); END;
+            CREATE TRIGGER local_job_delete AFTER DELETE ON job BEGIN DELETE FROM local_job WHERE job_id = old.rowid; END;
+            CREATE TRIGGER local_line_insert AFTER INSERT ON line BEGIN INSERT INTO local_line VALUES (new.id, %3$s, 0); END;
+            CREATE TRIGGER local_line_update AFTER UPDATE ON line BEGIN UPDATE local_line SET owner = %3$s WHERE id = old.id; END""",
+            constraintSql, hasSurrogateKey ? "NULL" : "new.code", LOOKUP_SQL));
+    String query =
+        "SELECT id, job_id, is_checked FROM local_line LEFT JOIN local_job ON name = owner ORDER BY 1";
+    editAndCompare(
+        "INSERT INTO job VALUES (1, 1), (2, 2); INSERT INTO line VALUES (1, 1), (2, 2), (3, 1)",
+        query);
+    runOnLocalTables("UPDATE local_line SET is_checked = 1");
+    editAndCompareRows(
+        """
+        UPDATE line SET job_id = NULL WHERE id < 3; DELETE FROM line WHERE id = 3; DELETE FROM job;
+        INSERT INTO job VALUES (11, 1), (12, 2); UPDATE line SET job_id = 13 - id""",
+        query);
+    assertThat(TriggerFailureLog.listWarnings(fleet.laptop.getDatabase()))
+        .allMatch(warning -> warning.contains("wait for each other in a cycle"));
+  }
+
   /** The action of a self-referencing table reaches all descendants with one statement. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -307,11 +341,15 @@ class LocalActionShapeTest {
   }
 
   private void editAndCompare(String sql, String... queries) {
+    editAndCompareRows(sql, queries);
+    assertThat(TriggerFailureLog.listWarnings(fleet.laptop.getDatabase())).as(sql).isEmpty();
+  }
+
+  private void editAndCompareRows(String sql, String... queries) {
     plain.executeScript(sql);
     fleet.editRows(fleet.headquarters, sql);
     fleet.syncAll();
     Database laptop = fleet.laptop.getDatabase();
-    assertThat(TriggerFailureLog.listWarnings(laptop)).as(sql).isEmpty();
     for (String query : queries) {
       assertThat(queryRows(laptop, query)).as(sql).isEqualTo(queryRows(plain, query));
     }
