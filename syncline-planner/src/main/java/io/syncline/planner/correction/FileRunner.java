@@ -125,6 +125,9 @@ final class FileRunner {
           renaming = Map.of();
         }
       }
+      try (Database result = Database.openReadOnly(resultFile)) {
+        database.runInTransaction(() -> storedKeys.restoreUnusedKeys(result));
+      }
       EarlierRenamings.storeRenaming(database, migration.getVersion(), renaming);
       try (RowReader rows = new RowReader(database, shadow.getSchema().getCatalog())) {
         new EarlierRenamings(migration, recipe, rows, live).repairReferences(resultFile, clock);

@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.foldCase;
 
 import io.syncline.core.migration.CorrectionRecipe;
 import io.syncline.core.migration.Migration;
+import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -22,6 +23,8 @@ import java.util.function.IntFunction;
  * them can be out of date.
  */
 final class LookupRows {
+  private final Migration migration;
+  private final RowReader live;
   private final RowReader published;
   private final RowReader expected;
   private final Set<Integer> tableIds = new HashSet<>();
@@ -29,7 +32,13 @@ final class LookupRows {
 
   /** Compares the {@code published} rows with the {@code expected} result of the file. */
   LookupRows(
-      Migration migration, CorrectionRecipe recipe, RowReader published, RowReader expected) {
+      Migration migration,
+      CorrectionRecipe recipe,
+      RowReader published,
+      RowReader expected,
+      RowReader live) {
+    this.migration = migration;
+    this.live = live;
     this.published = published;
     this.expected = expected;
     IntFunction<LiveTable> tableFinder =
@@ -74,10 +83,25 @@ final class LookupRows {
   /** Returns whether the correction omits the DELETE of {@code row}. */
   boolean isRetained(RowId row) {
     return isGenerated(row)
+        && !isSeededLater(migration, live.readClock(row))
         && foreignKeys.stream()
             .filter(key -> key.child().getId() == row.tableId())
             .flatMap(key -> key.findParent(published.readValues(row)).stream())
             .noneMatch(this::isDeletedParent);
+  }
+
+  /**
+   * Returns whether a later file has inserted the row of {@code liveClock}, and no application has
+   * written it. A DELETE by a correction of {@code migration} precedes that INSERT, so it harms no
+   * reference, and lets that file insert its own values again.
+   */
+  static boolean isSeededLater(Migration migration, RowState liveClock) {
+    Timestamp time = liveClock.isVisible() ? liveClock.insertTime() : null;
+    return time != null
+        && time.siteId() == Migration.RESIDUAL_SITE_ID
+        && time.clock() > migration.getResidualEffects().clock()
+        && CorrectionComputation.streamTimes(liveClock)
+            .allMatch(write -> write.clock() == 0 || Migration.isReservedSiteId(write.siteId()));
   }
 
   private boolean isGenerated(RowId row) {

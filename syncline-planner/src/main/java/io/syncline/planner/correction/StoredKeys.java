@@ -10,6 +10,9 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.planner.publish.RowKeySource;
 import io.syncline.storage.batch.LateEditQueue.Row;
 import io.syncline.storage.capture.KeyLayout;
+import io.syncline.storage.schema.SchemaObject;
+import io.syncline.storage.schema.TableInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -25,6 +28,11 @@ final class StoredKeys {
   private final Database shadow;
 
   private final LongPredicate isUsedElsewhere;
+
+  /** The rows that have yielded their stored key since this object was created. */
+  private final List<Yield> yields = new ArrayList<>();
+
+  private record Yield(String tableName, long identity, long publishedKey) {}
 
   StoredKeys(Database shadow) {
     this(shadow, key -> false);
@@ -81,9 +89,27 @@ final class StoredKeys {
     Optional<Long> key = readKey(identity);
     if (key.isPresent() && isFirstUse && containsKey(run, tableName, key.get())) {
       shadow.execute("REPLACE INTO _syncline_yielded_key VALUES (?, ?)", key.get(), tableName);
+      yields.add(new Yield(tableName, identity, key.get()));
       key = Optional.empty();
     }
     return key.orElseGet(() -> assignKey(run, tableName, identity));
+  }
+
+  /**
+   * Returns its published key to each row that has yielded it, but that the file has then ignored
+   * or merged with another. Needs a transaction.
+   */
+  void restoreUnusedKeys(Database result) {
+    for (Yield entry : yields) {
+      long key = readKey(entry.identity).orElseThrow();
+      if (key != entry.publishedKey
+          && SchemaObject.find(result, "table", entry.tableName).isPresent()
+          && TableInfo.readTable(result, entry.tableName).hasRowidAlias()
+          && !containsKey(result, entry.tableName, key)) {
+        storeKey(entry.identity, entry.publishedKey);
+        shadow.execute("DELETE FROM _syncline_late_key WHERE key = ?", key);
+      }
+    }
   }
 
   /**

@@ -260,6 +260,36 @@ class PublishedKeyTest {
         REASSIGNMENT_SQL);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void seedOfLaterFileReturnsWhenLateUserOfItsValueIsGone(
+      boolean isReferenced, boolean hasOtherRun) {
+    laptop.getSchema().setPin(1);
+    fleet.publishMigration(
+        Text.format(
+                TECHNICIAN_SQL,
+                "INSERT INTO technician(name) SELECT DISTINCT worker FROM job",
+                "REFERENCES technician",
+                LOOKUP_SQL)
+            .replace("name TEXT", "name TEXT UNIQUE, phone TEXT"));
+    fleet.publishMigration("INSERT OR IGNORE INTO technician(name, phone) VALUES ('Carl', '555')");
+    if (isReferenced) {
+      fleet.editRows(fleet.getHeadquarters(), "UPDATE job SET technician_id = 3 WHERE id = 4");
+    }
+    fleet.editRows(laptop, REASSIGNMENT_SQL);
+    fleet.syncAll();
+    if (hasOtherRun) {
+      fleet.editRows(laptop, "UPDATE job SET worker = 'Finn' WHERE id = 2");
+      fleet.syncAll();
+    }
+    fleet.editRows(laptop, "UPDATE job SET worker = 'Dora' WHERE id = 1");
+    fleet.syncAll();
+    laptop.getSchema().clearPin();
+    fleet.syncAll();
+    fleet.assertRows("SELECT id, phone FROM technician WHERE name = 'Carl'", "3|'555'");
+    fleet.assertListedWrites();
+  }
+
   private static String createTechnicianSql() {
     return Text.format(TECHNICIAN_SQL, GROUP_SQL, "REFERENCES technician", LOOKUP_SQL)
         .replace("; ALTER TABLE job DROP worker", "");
