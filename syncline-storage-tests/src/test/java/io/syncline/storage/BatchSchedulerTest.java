@@ -18,6 +18,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.time.Clock;
 import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
@@ -25,6 +26,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.Quarantine;
+import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
@@ -466,11 +468,21 @@ class BatchSchedulerTest {
   }
 
   @Test
-  @ExpectedFailure("hold17")
   void holdsUpdateOfAReinsertedRowWhoseClockIsCollected() {
+    updateReinsertedRow(FeatureLevel.LEVEL_4);
+  }
+
+  @Test
+  @ExpectedFailure("hold17")
+  void holdsUpdateOfAReinsertedRowBelowFeatureLevel4() {
+    updateReinsertedRow(FeatureLevel.LEVEL_3);
+  }
+
+  private void updateReinsertedRow(FeatureLevel level) {
     insertJob(headquarters, 1, 0);
     Replica reader = fleet.joinFrom(source);
     Replica updater = fleet.joinFrom(source);
+    FeatureLevelStore.writeLevel(updater.getDatabase(), level);
     deleteJob(headquarters, 1, 0);
     insertJob(headquarters, 1, 0);
     pullStreams(updater, 0);
@@ -480,6 +492,56 @@ class BatchSchedulerTest {
     pullStreams(reader, 1);
 
     assertThat(readLedger(reader)).containsExactly(0);
+    pullStreams(reader, 0);
+    assertConverged(reader);
+  }
+
+  @Test
+  void holdsUpdateWhileTheCollectedReinsertIsHeld() {
+    insertJob(headquarters, 1, 0);
+    Replica reader = fleet.joinFrom(source);
+    Replica updater = fleet.joinFrom(source);
+    deleteJob(headquarters, 1, 0);
+    insertJob(headquarters, 1, 0);
+    pullStreams(updater, 0);
+    collectClocks(updater);
+    updateJobs(updater, "TRUE", 1);
+    List<Batch> batches = streams.get(0);
+    reader
+        .getDatabase()
+        .runInTransaction(
+            () ->
+                batches
+                    .subList(1, 3)
+                    .forEach(
+                        batch ->
+                            new QuarantinedBatchStore(reader.getDatabase())
+                                .holdBatch(batch, false)));
+    reader.mergeBatches(List.of(), Map.of(1L, 3L));
+
+    reader.mergeBatches(streams.get(1), Map.of(2L, 1L));
+
+    assertThat(readLedger(reader)).containsExactly(0);
+    replayBatches(reader);
+    assertConverged(reader);
+  }
+
+  @Test
+  void appliesUpdateOnceTheLostCutOfItsAuthorHasExpired() {
+    insertJob(headquarters, 1, 0);
+    Replica reader = fleet.joinFrom(source);
+    Replica updater = fleet.joinFrom(source);
+    insertJob(headquarters, 2, 0);
+    pullStreams(updater, 0);
+    collectClocks(updater);
+    updateJobs(updater, "id = 1", 1);
+    pullStreams(reader, 1);
+
+    fleet.advanceClock(3 * Clock.MAX_SKEW_MILLIS);
+    new AwaitedWrites(reader.getDatabase()).skipLostWrites(fleet.getEpochMillis());
+    replayBatches(reader);
+
+    assertThat(readLedger(reader)).containsExactlyInAnyOrder(0, 2);
   }
 
   @Test

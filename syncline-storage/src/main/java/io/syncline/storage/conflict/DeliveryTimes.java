@@ -8,6 +8,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
@@ -68,6 +69,11 @@ public final class DeliveryTimes {
   public DeliveryTimes(Database database) {
     this.database = database;
     metadata = new Metadata(database);
+  }
+
+  /** Returns how long every site of the fleet keeps a row clock at least; 0 before a contact. */
+  public long getHistoryMillis() {
+    return metadata.getLong(HISTORY_MILLIS);
   }
 
   /**
@@ -173,6 +179,23 @@ public final class DeliveryTimes {
                             Timestamp.toClock(Math.min(arrivalMillis, period.endMillis()) + 1),
                             nowMillis));
           });
+    }
+  }
+
+  /**
+   * Records that the unapplied batches of {@code siteId} among {@code batches} have only now
+   * returned to this file. No other site may have had them since a restore. Call it before the
+   * merge.
+   */
+  public void recordReturnedBatches(int siteId, List<Batch> batches, long nowMillis) {
+    List<Batch> ownBatches =
+        batches.stream().filter(batch -> batch.header().siteId() == siteId).toList();
+    if (!ownBatches.isEmpty() && getHistoryMillis() != 0) {
+      new AppliedBatches(database)
+          .selectUnapplied(ownBatches).stream()
+              .mapToLong(batch -> Timestamp.toEpochMillis(batch.header().minClock()))
+              .sorted()
+              .forEach(writeMillis -> recordArrival(writeMillis, nowMillis, nowMillis));
     }
   }
 
