@@ -3,7 +3,6 @@
 
 Headquarters writes, cleo pulls the write, and headquarters loses its disk and is restored. Ben then writes the column.
 Trigger: two weeks pass before that, and cleo relays the lost write afterwards. In the control no time passes.
-The write is listed if headquarters records no contact during one of the first steps of the clock, so this is a race.
 """
 
 import shutil

@@ -7,6 +7,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
 import io.syncline.storage.batch.AwaitedWrites;
+import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
@@ -130,6 +131,9 @@ final class MergeLoop implements AutoCloseable {
     if (selection.getBatches().isEmpty()) { // What remains is blocked, or is part of a batch.
       return createStep(replica, new MergeResult(), 0, remaining != null ? List.of() : null);
     }
+    new DeliveryTimes(replica.getDatabase())
+        .recordReturnedBatches(
+            replica.getSiteId(), selection.getBatches(), site.getClock().getEpochMillis());
     MergeResult merged =
         replica.mergeBatches(selection.getBatches(), start, selection.getEndOffsets());
     return createStep(replica, merged, selection.getByteCount(), remaining);
