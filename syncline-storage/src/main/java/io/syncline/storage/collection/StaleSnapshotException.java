@@ -8,6 +8,10 @@ import io.syncline.storage.log.Interval;
 
 /** A snapshot cannot replace a site's contents yet, because the site would lose edits. */
 public final class StaleSnapshotException extends SynclineException {
+  /** Starts the message if the snapshot lacks log entries that the site cannot relay. */
+  public static final String MISSING_ENTRIES_TEXT =
+      "the depot's snapshot lacks edits that this site has";
+
   private static final long serialVersionUID = 1;
 
   StaleSnapshotException() {
@@ -38,7 +42,7 @@ public final class StaleSnapshotException extends SynclineException {
   public StaleSnapshotException(Interval removed) {
     super(
         Text.format(
-            "the depot's snapshot lacks edits that this site has (%d log entries); if the depot has lost edits in a restore, run 'syncline snapshot DIR FILE' here and 'syncline recover DIR FILE' there",
-            removed.endOffset() - removed.startOffset()));
+            "%s (%d log entries); if the depot has lost edits in a restore, run 'syncline snapshot DIR FILE' here and 'syncline recover DIR FILE' there",
+            MISSING_ENTRIES_TEXT, removed.endOffset() - removed.startOffset()));
   }
 }

@@ -2,6 +2,7 @@ package io.syncline.sync.client;
 
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.report.SyncProblem;
 import io.syncline.sync.control.FleetView;
@@ -23,9 +24,14 @@ final class DepotLoss {
 
   private DepotLoss() {}
 
-  /** Returns whether the last round of {@code database} ended with {@link #findProblem}'s text. */
+  /**
+   * Returns whether the last round of {@code database} ended with {@link #findProblem}'s text, or
+   * could not load a snapshot because of such entries.
+   */
   static boolean isReported(Database database) {
-    return SyncProblem.readProblem(database).description().contains(LOSS_TEXT);
+    String description = SyncProblem.readProblem(database).description();
+    return description.contains(LOSS_TEXT)
+        || description.contains(StaleSnapshotException.MISSING_ENTRIES_TEXT);
   }
 
   /**

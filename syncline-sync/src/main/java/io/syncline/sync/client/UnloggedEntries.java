@@ -11,6 +11,7 @@ import io.syncline.storage.batch.BatchClockRanges;
 import io.syncline.storage.batch.MissingWriteDetector;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.collection.BatchReconstruction;
+import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
@@ -28,9 +29,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The entries of revoked depots, or of a restored only depot, that a device has merged and cannot
- * relay. Their edits can have reached the fleet in another stream, which only a comparison with a
- * snapshot shows. One instance serves one round.
+ * The entries of revoked depots, or those that a restored depot has lost, that a device has merged
+ * and cannot relay. Their edits can have reached the fleet in another stream, which only a
+ * comparison with a snapshot shows. One instance serves one round.
  */
 final class UnloggedEntries {
   private static final String CHECK_MILLIS = "unlogged_entry_check_millis";
@@ -78,14 +79,12 @@ final class UnloggedEntries {
 
   boolean isCheckDue(OutboundHandshake.Agreement agreement) {
     // The round that reported the loss has pushed, so no download delays the site's own edits.
-    boolean isOnlyDepotRestored =
-        isLossReported && services.getControl().getView().getDepots().size() == 1;
     gaps =
         VectorCodec.decodeFetch(agreement.welcome().getRelay()).stream()
             .filter(
                 gap ->
                     gap.startOffset() < logStartOffsets.getOffset(gap.streamId())
-                        && (isOnlyDepotRestored || isDepotRevoked(gap)))
+                        && (isLossReported || isDepotRevoked(gap)))
             .toList();
     return !isAttempted
         && !services.getSite().getIdentity().role().isDepot()
@@ -126,7 +125,7 @@ final class UnloggedEntries {
             new Metadata(replica.getDatabase())
                 .setValue(CHECK_MILLIS, services.getClock().getEpochMillis()));
     DatabaseFiles.deleteLoadedSnapshot(file);
-    throw new SynclineException("the depot's snapshot lacks edits that this site has");
+    throw new SynclineException(StaleSnapshotException.MISSING_ENTRIES_TEXT);
   }
 
   private static boolean containsBatches(Database snapshot, Replica replica) {
