@@ -24,7 +24,7 @@ The only one on the last commit published no migration under faults.
 | B | `simulate --previous-release` failed on every seed. It gives 0.3.0 the current credentials classes, in which `75bf8f85` had renamed a field | Fixed by `db7e7630`. CI now runs the command |
 | C | A device showed a restored headquarters' later transactions without three earlier ones, for a second (P6). A batch that `restore` had deferred became the chain head, so nothing ordered its successors after the batches sealed since the restore | Fixed by `b508d7cb`. A minimal history fails on 0.3.0 and `863b7103`, and holds there |
 | D | In simulator seed 4300110 of a mixed fleet, a device updated a row that headquarters had deleted. Other sites held the UPDATE as `missing_row`, although they had the INSERT and the DELETE (P7). With a longer drain, headquarters applied it after ten minutes | **Open.** By reading, the cause is a collected row clock with a header before version 3, which has no evidence of what its author had seen |
-| E | `sync` on a restored headquarters, beside `serve` and `migrate` and with a depot that had been emptied, ended with `internal failure: java.util.NoSuchElementException`. The fleet converged | **Open.** Seen once, in seed 97005, without a stack trace |
+| E | `sync` on a restored headquarters, beside `serve` and `migrate` and with a depot that had been emptied, ended with `internal failure: java.util.NoSuchElementException`. The fleet converged | Seen once, in seed 97005, without a stack trace. [Fixed in 0.5.0](bugs/sync71-concurrent-corrections.md) |
 | F | A JDBC transaction failed with "released the write lock after 2 seconds without a write" | [Documented](../docs/application-guide.md). The load client does not retry it |
 | G | `enroll` on a restored headquarters was refused while a voting depot was down | Documented. The harness does not retry it |
 | H | At a load average of 140, the pinned device of `ProcessCheckTest` had no audit within the 240 s of the drain (P7). That timeout starts at the planned end of the load, which had continued to three times its usual transactions. The other sites finished 31 s after the last commit | **Open.** Probably an exhausted timeout. The record was not kept, so a stall is not excluded |

@@ -49,7 +49,6 @@ That a snapshot's damaged value can replace an intact one (rec53) is of the same
 | rec56 | Evidence that tells the end of an abandoned branch from a duplicate that was applied again. Linking to the latter [blocks subscribed laptops](bugs/restored-author-blocks-subscribed-laptop.md) |
 | rec57 | A replica at the pinned version with exactly the edits that fit it. A base has only those from before the migration |
 | rest85 | Site ids that a restored headquarters can use without a voter. It cannot know which ids its lost file issued, and two sites with one id corrupt each other's chains |
-| sync71 | A reproduction. No call in the sync module that throws `NoSuchElementException` was found reachable by reading |
 
 ## Admitted limits that name what they cannot keep
 

@@ -26,8 +26,8 @@ import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.site.CorrectionLock;
 import io.syncline.sync.site.OwnRowMonitor;
-import io.syncline.sync.site.ScratchDirectory;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.warmup.JitWarmUp;
 import java.time.Duration;
@@ -141,14 +141,18 @@ final class SyncCommand extends SiteCommand {
     if (site.getIdentity().role() != Role.HEADQUARTERS) {
       return false;
     }
-    try (Replica replica = site.openReplica();
-        ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
+    try (Replica replica = site.openReplica()) {
       site.applyMigrations(replica); // The round has brought every earlier edit that it can.
       Corrector corrector = new Corrector(replica);
       boolean isDue = corrector.isDue();
-      while (corrector.correctLateEdits(BatchLog.of(site::openLog), scratch.path(), () -> {})) {
-        // Each call runs a bounded step of the search.
-      }
+      CorrectionLock.runCorrection(
+          site,
+          /* waitsForLock= */ isDue,
+          directory -> {
+            while (corrector.correctLateEdits(BatchLog.of(site::openLog), directory, () -> {})) {
+              // Each call runs a bounded step of the search.
+            }
+          });
       return isDue;
     }
   }

@@ -10,7 +10,7 @@ import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.site.ScratchDirectory;
+import io.syncline.sync.site.CorrectionLock;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -106,17 +106,17 @@ final class CorrectionTask {
         .awaitApplied(new VersionVector(services.getLog().getHeads().getOffsets()))
         .thenCompose(
             unused ->
-                worker.execute(
-                    replica -> {
-                      try (ScratchDirectory scratch =
-                          ScratchDirectory.createForExport(services.getSite())) {
-                        new Corrector(replica)
-                            .correctLateEdits(
-                                BatchLog.of(services.getSite()::openLog),
-                                scratch.path(),
-                                this::checkNotClosed);
-                      }
-                    }));
+                worker.submit(
+                    replica ->
+                        CorrectionLock.runCorrection(
+                            services.getSite(),
+                            /* waitsForLock= */ false,
+                            directory ->
+                                new Corrector(replica)
+                                    .correctLateEdits(
+                                        BatchLog.of(services.getSite()::openLog),
+                                        directory,
+                                        this::checkNotClosed))));
   }
 
   private void checkNotClosed() {

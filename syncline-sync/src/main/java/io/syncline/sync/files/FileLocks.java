@@ -11,10 +11,14 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Locks that the operating system releases when their process ends. */
 public final class FileLocks {
+  private static final long LOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   /** Closing any channel of a file releases the process's POSIX lock, so none is opened twice. */
   private static final Map<Object, FileChannel> CHANNELS_BY_FILE_KEY = new HashMap<>();
 
@@ -50,6 +54,18 @@ public final class FileLocks {
         channel.close();
       }
     }
+  }
+
+  /** Like {@link #tryLockFile}, but waits until the file is unlocked. */
+  public static FileChannel awaitLock(Path lockFile) throws IOException {
+    while (!Thread.currentThread().isInterrupted()) {
+      FileChannel channel = FileLocks.tryLockFile(lockFile);
+      if (channel != null) {
+        return channel;
+      }
+      LockSupport.parkNanos(LOCK_RETRY_NANOS);
+    }
+    throw new IOException("interrupted while waiting for " + lockFile);
   }
 
   private static Object readFileKey(Path file) throws IOException {

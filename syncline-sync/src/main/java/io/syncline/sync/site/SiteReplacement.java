@@ -11,8 +11,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * The one way to replace the databases of a site: lock them, copy them to a numbered subdirectory,
@@ -21,7 +19,6 @@ import java.util.concurrent.locks.LockSupport;
  * blocks.
  */
 final class SiteReplacement implements AutoCloseable {
-  private static final long LOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final SiteLayout layout;
   private final FileChannel lockChannel;
@@ -34,7 +31,7 @@ final class SiteReplacement implements AutoCloseable {
     Path directory = layout.getSnapshotDirectory();
     DurableFiles.createPrivateDirectory(directory);
     scratchDirectory = directory.resolve("replacement");
-    lockChannel = awaitLock(directory.resolve("replacement.lock"));
+    lockChannel = FileLocks.awaitLock(directory.resolve("replacement.lock"));
     try {
       DurableFiles.deleteRecursively(scratchDirectory);
       DurableFiles.createPrivateDirectory(scratchDirectory);
@@ -90,17 +87,6 @@ final class SiteReplacement implements AutoCloseable {
     } catch (IOException | UnsupportedOperationException e) {
       return false;
     }
-  }
-
-  private static FileChannel awaitLock(Path lockFile) throws IOException {
-    while (!Thread.currentThread().isInterrupted()) {
-      FileChannel channel = FileLocks.tryLockFile(lockFile);
-      if (channel != null) {
-        return channel;
-      }
-      LockSupport.parkNanos(LOCK_RETRY_NANOS);
-    }
-    throw new IOException("interrupted while waiting for " + lockFile);
   }
 
   @Override
