@@ -4,10 +4,13 @@
 import collections
 import json
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 SHARED = "shared"
 MODELED_TABLES = ("job", "line", "part")
+LIST_RETENTION_DAYS = 30
+DEVICE_HISTORY_DAYS = 10
 
 
 def get_table(key: str) -> str:
@@ -133,13 +136,16 @@ class Checker:
                 if missing_ids := previous["ledger"][region] - read["ledger"].get(region, set()):
                     self.add_violation("REGRESSION", site, f"time={read['time']} {region} lacks ids={missing_ids}")
 
-    def has_held_region(self, write: dict, region: str) -> bool:
-        """Return whether the author has held `region` in every read since `write`."""
-        return region == SHARED or all(
-            region in read["regions"]
-            for read in self.reads
-            if read["site"] == write["site"] and read["index"] >= write["index"]
-        )
+    def was_held_at_loss(self, write: dict, region: str, shows_loss: Callable[[dict], bool]) -> bool:
+        """Return whether the author of `write` held `region` in its first read with the loss, and in the one before."""
+        was_held = True
+        for read in self.reads:
+            if read["site"] == write["site"] and read["index"] > write["index"]:
+                is_held = region == SHARED or region in read["regions"]
+                if shows_loss(read):
+                    return was_held and is_held
+                was_held = is_held
+        return False
 
     def check_conflicts(self, site: str, entries: list[dict], searched_entries: list[dict]) -> None:
         final = self.final_reads[site]
@@ -161,13 +167,13 @@ class Checker:
                 for other in writes
             )
             is_shown = final["rows"].get(key, {}).get(entry["column"]) == value and len(own_writes) == 1
-            if entry["kind"] != "undetermined" and (not has_concurrent_winner or is_shown):
+            if is_shown or (entry["kind"] != "undetermined" and not has_concurrent_winner):
                 self.add_violation("CONFLICT_EXCESS", site, f"is_shown={is_shown} {entry}")
         final_columns = {name for row in final["rows"].values() for name in row}
         for key, writes in self.writes_by_row.items():
             region = get_region(key)
             for write in writes if get_table(key) in MODELED_TABLES else []:
-                if write["site"] != site or final["day"] - write["day"] > 28:
+                if write["site"] != site or final["day"] - write["day"] >= LIST_RETENTION_DAYS:
                     continue
                 later_writes = [other for other in writes if other["id"] > write["id"]]
                 for name, value in get_written_values(write, key).items():
@@ -178,10 +184,13 @@ class Checker:
                         and self.final_reads["hq"]["rows"].get(key, {}).get(name) != value
                         and not any(has_seen(other, write, region) for other in replacing_writes)
                     ):
-                        # Only headquarters can list a loss in a partition that the author has left.
-                        is_held = self.has_held_region(write, region)
-                        if not is_held and is_replaced_by_author(write, writes, key, name):
-                            continue
+                        # Only headquarters can list a write that loses after its author has left the partition.
+                        winners = replacing_writes + [
+                            w for w in writes if w["edits"][key] is None and not has_seen(write, w, region)
+                        ]
+                        is_held = region == SHARED or self.was_held_at_loss(
+                            write, region, lambda read: any(has_seen(read, winner, region) for winner in winners)
+                        )
                         self.counts["expected_conflicts" if is_held else "expected_conflicts_after_leaving"] += 1
                         if (key, value) not in listed_values and (is_held or (key, value) not in searched_values):
                             self.add_violation("CONFLICT_UNLISTED", site, f"{key} {name}={value} is_held={is_held}")
@@ -202,15 +211,19 @@ class Checker:
                     value = get_written_values(write, key).get(name)
                     if value is None:
                         continue
-                    is_reset = self.reset_indexes[site] or self.reset_indexes["hq"] or self.reset_indexes[write["site"]]
                     is_late = write["id"] not in migration["ledger_before"].get(region, ())
-                    if is_late or is_reset or site not in ("hq", write["site"]):
+                    if is_late or (site in ("hq", write["site"]) and self.reset_indexes[site]):
                         possible_values.add((key, value))
                     if (
                         write["id"] not in migration["ledger_after"].get(region, ())
                         and site in ("hq", write["site"])
-                        and self.final_reads[site]["day"] - write["day"] <= 28
-                        and (site == "hq" or self.has_held_region(write, region))
+                        and self.final_reads[site]["day"] - write["day"] < LIST_RETENTION_DAYS
+                        and (
+                            site == "hq"
+                            or self.was_held_at_loss(
+                                write, region, lambda read: read["version"] >= migration["version"]
+                            )
+                        )
                         and not any(
                             other["id"] > write["id"] and (other["edits"][key] is None or name in other["edits"][key])
                             for other in writes
@@ -251,8 +264,10 @@ class Checker:
                                 self.add_violation("MISSED_EXCESS", site, message)
                         elif (
                             write["id"] not in migration["ledger_after"].get(region, ())
-                            and (site == "hq" or (site == write["site"] and self.has_held_region(write, region)))
-                            and self.final_reads[site]["day"] - write["day"] <= 28
+                            and (
+                                site == "hq" or (site == write["site"] and region in self.final_reads[site]["regions"])
+                            )
+                            and self.final_reads[site]["day"] - write["day"] < LIST_RETENTION_DAYS
                             and not is_replaced_by_author(write, writes, key, name)
                             and not any(
                                 other["site"] == write["site"] or other["rows"][copy_key][name] == value
@@ -276,7 +291,7 @@ class Checker:
             for key in orphans
             for write in self.writes_by_row[key][-1:]
             if not site.startswith("laptop")
-            or (write["site"] == site and self.final_reads[site]["day"] - write["day"] < 9)
+            or (write["site"] == site and self.final_reads[site]["day"] - write["day"] < DEVICE_HISTORY_DAYS)
         }
         self.counts["expected_orphans"] += len(expected)
         if expected - listed or listed - orphans:
