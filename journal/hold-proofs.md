@@ -37,14 +37,27 @@ Two copies of headquarters must not publish one version, so any two sets of depo
 In a fleet of nine, the other five are a majority that shares no member with those four. So one of the two must not suffice. Making every depot a voter
 [was the earlier design](seven-voters.md), and failed with 17 of 32 depots away.
 
+## Arguments that no review has checked
+
+### A restored laptop writes to a former partition (part12)
+
+A backup that is restored into a new directory, offline, equals the laptop at the time of the backup. So it commits a write W to the partition that was taken away later, and then
+a write U to one that it keeps. U must reach every site without an operator (P1, P7), and not before W (P6). So W shows; P1 demands that too, and the manual permits
+writes to every partition that a laptop has had. Refusing W at the depot therefore breaks three promises. The remedy is a revocation.
+
+This does not cover a restore over the laptop's directory, whose control records have the removal. `restore` could remove the partition there. A removal seals the outbox, which needs a
+depot's clock check, so a backup with unsent edits needs a further mechanism. That was not tried.
+
+### A moved row that is deleted later (list33)
+
+A laptop that has only ever held `north` deletes a row, which headquarters has moved to `south`. Headquarters then either updates or deletes it there. The manual lists the laptop's
+DELETE in the first history and not in the second. A laptop that could tell them apart would learn whether `south` has a row with a given key, and it may learn only that an author wrote there, and when.
+
 ## No proof
 
 | Bug | What is known | What a fix needs |
 |---|---|---|
 | hold8, hold9, seed2 | Seed 5502033 is hold8: headquarters had a concurrent DELETE of a row whose clock the updater had collected, at level 3. The ten minutes are the margin for clock errors in the completeness time | While all depots run, causal evidence can replace that margin: a status of each depot that covers the held batch. Devices need it from their depot, in a new field. Not built |
 | hold11 | The wait of hold8 needs every depot. A first proof argued that a batch of level 3 is equal whether or not a second INSERT is on the dead depot. It failed the review, because the author's applied vector differs | The author's depot reads that vector, and must pass the evidence on. Not built |
-| hold17 | An UPDATE whose INSERT is collected is not checked against an earlier row with its key | Holding every such UPDATE until the site covers its author's cut is exact, but holds most of a long catch-up that merges in parts. Not built |
-| part12 | A restored laptop equals one that has not synced since the removal, whose edits a depot must accept. Rejecting the batch would stop the laptop's later ones | Every depot must know when the laptop completed the removal, and list later batches for release without splitting their groups. A stolen key could still backdate. Not built |
-| mig50 | A move's INSERT has every column, and nothing marks those that the author left unchanged | A mark for each cell, from the outbox's prior row. Not built |
+| mig50 | A move's INSERT has every column, and nothing marks those that the author left unchanged | The outbox does not have the prior values of a moved row, so new capture triggers, and a mark for each cell in batches and row clocks. Not built |
 | seed3 | In seed 5501005, three copies of one site wrote a column, apparently two of them with one timestamp. A later write names that timestamp, which clears the write that its author had not seen | The list has one entry for each timestamp of a column, and needs one for each value |
-| sync65 | A rebuild from a snapshot with the DELETE, or without its tombstone, did not hold the site's own sealed UPDATE, at level 3 or 5 | A reproduction. An own batch that returns through the log at level 3 would wait as in hold8 |
