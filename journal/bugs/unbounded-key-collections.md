@@ -4,6 +4,7 @@
 - **Symptom.** `sync` ran out of memory while it restored the row clocks of very many late DELETEs, or loaded a snapshot that contradicted many rows with long keys.
 - **Cause.** `HistoryRestoration` kept the key of each held DELETE, and `SnapshotCrossCheck` that of each disputed row. Comparisons and `status` loaded all unresolved differences.
 - **Fix.** The DELETEs are in a temporary table, long disputed keys spill to a file, and differences are read in pages of 8 MiB.
+- **Incomplete first attempt.** The load still ran out of memory: each restored long key added a run of row clocks, and a lookup opens all runs. The restoration now compacts them.
 - **Not changed.** The rows for which a missing edit hides a timestamp, the headers of late batches and the encoded migrations stay on the heap. No test has exhausted it with those.
 - **Cost.** Temporary disk space. Speed was not measured.
-- **Tests.** `memory/late_deletes_exhaust_heap.py`.
+- **Tests.** `memory/late_deletes_exhaust_heap.py`, `memory/disputed_long_keys_exhaust_heap.py`.

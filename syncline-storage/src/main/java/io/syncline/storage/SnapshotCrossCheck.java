@@ -432,6 +432,9 @@ final class SnapshotCrossCheck {
                 + Objects.requireNonNull(repair.other()).countValueBytes();
       }
       replica.applyRepairs(repairs);
+      while (!longKeys.isEmpty() && replica.compactRowClocks()) {
+        // Each repair of a long key adds a run of row clocks, and each lookup opens all runs.
+      }
     }
   }
 
