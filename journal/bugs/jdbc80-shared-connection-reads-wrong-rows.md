@@ -7,7 +7,7 @@
 **Cause.** The write copies each open query's unread rows, and replaced the statement's native pointer. A reader that had loaded the old pointer and waited for the connection's monitor then used the reset statement.
 
 **Fix.** The invariant: a call on a result selects its native statement under the monitor that the copy holds. `QueryPointer` does that for every accessor.
-By reading, `closeOnCompletion` could also deadlock with that copy, so the statement now closes outside the monitor.
+The first version [deadlocked with `closeOnCompletion`](close-on-completion-deadlocks.md).
 
 **Cost.** One more uncontended lock for each accessor; not measured.
 

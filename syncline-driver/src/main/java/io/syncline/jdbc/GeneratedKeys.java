@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import javax.sql.rowset.CachedRowSet;
 import javax.sql.rowset.RowSetMetaDataImpl;
@@ -131,23 +132,42 @@ final class GeneratedKeys {
       result.last();
     }
     result.beforeFirst();
-    return addTypedAccessors(result);
+    return addAccessors(result);
   }
 
-  /** Implements {@code getObject(column, Class)}, which the JDK's row set does not. */
-  private static ResultSet addTypedAccessors(ResultSet rows) {
+  /**
+   * Adds what sqlite-jdbc has and the JDK's row set lacks: {@code isClosed}, {@code
+   * getObject(column, Class)}, and reading the first row before {@code next}.
+   */
+  private static ResultSet addAccessors(ResultSet rows) {
+    AtomicBoolean isClosed = new AtomicBoolean();
     InvocationHandler handler =
         (proxy, method, arguments) -> {
-          if (method.getName().equals("getObject")
-              && arguments[arguments.length - 1] instanceof Class<?> type) {
-            int columnIndex =
-                arguments[0] instanceof String name ? rows.findColumn(name) : (int) arguments[0];
-            return convertValue(rows, columnIndex, type);
+          if (method.getName().equals("isClosed")) {
+            return isClosed.get();
+          } else if (method.getName().equals("close")) {
+            isClosed.set(true);
           }
+          boolean readsAhead =
+              method.getName().startsWith("get")
+                  && arguments != null
+                  && rows.isBeforeFirst()
+                  && rows.next();
           try {
+            if (method.getName().equals("getObject")
+                && arguments != null
+                && arguments[arguments.length - 1] instanceof Class<?> type) {
+              int columnIndex =
+                  arguments[0] instanceof String name ? rows.findColumn(name) : (int) arguments[0];
+              return convertValue(rows, columnIndex, type);
+            }
             return method.invoke(rows, arguments);
           } catch (InvocationTargetException e) {
             throw e.getTargetException();
+          } finally {
+            if (readsAhead) {
+              rows.beforeFirst();
+            }
           }
         };
     return (ResultSet)

@@ -34,18 +34,28 @@ final class KeyReturningStatement extends SynclinePreparedStatement {
 
   @Override
   public boolean execute() throws SQLException {
-    executeLargeUpdate();
-    return false;
+    if (columnCount == keyColumnNames.size()) { // The application wrote no RETURNING clause.
+      executeLargeUpdate();
+      return false;
+    }
+    callAndExtractKeys(super::execute);
+    updateCount = -1;
+    return true;
   }
 
   @Override
   public ResultSet executeQuery() throws SQLException {
+    return callAndExtractKeys(super::executeQuery);
+  }
+
+  /** Runs {@code execution}, whose rows the application reads. */
+  private <T> T callAndExtractKeys(SqlCall<T> execution) throws SQLException {
     keyRows.clear();
-    ResultSet rows = super.executeQuery();
+    T result = execution.call();
     keyRows.addAll(
         ((SynclineConnection) conn).getOpenQueries().readLastColumns(this, keyColumnNames.size()));
     hideKeyColumns();
-    return rows;
+    return result;
   }
 
   @Override

@@ -157,9 +157,10 @@ final class OpenQueries {
   }
 
   private void detachQuery(CoreStatement statement, CoreResultSet rows) throws SQLException {
-    if (rows.isOpen()) {
-      rows.checkMeta(); // Caches nullability, which the copy lacks.
+    if (rows.colsMeta == null) {
+      rows.colsMeta = statement.pointer.safeRun(DB::column_names);
     }
+    rows.checkMeta(); // Caches nullability, which the copy lacks.
     detachedQueries.put(statement, QueryPointer.installPointer(statement).redirectToCopy(buffer));
   }
 }

@@ -1,6 +1,7 @@
 package io.syncline.jdbc;
 
 import java.sql.SQLException;
+import java.util.Objects;
 import org.sqlite.core.CoreStatement;
 import org.sqlite.core.DB;
 import org.sqlite.core.SafeStmtPtr;
@@ -45,6 +46,14 @@ final class QueryPointer extends SafeStmtPtr {
       target = copy.pointer;
       return copy;
     }
+  }
+
+  /** Returns the table of the 0-based column, or an empty string. The copy has other tables. */
+  String getTableName(int columnIndex) throws SQLException {
+    return Objects.requireNonNullElse(
+        original.<String, SQLException>safeRun(
+            (db, pointer) -> db.column_table_name(pointer, columnIndex)),
+        "");
   }
 
   @Override

@@ -148,23 +148,24 @@ final class SharedSite {
    * Pins the site, then applies the migrations and held edits up to the pin that it has received.
    */
   void pinSchema(int version) {
-    if (getDatabase()
-        .queryReplica(
-            replica ->
-                replica.getSchema().getApplicationVersion() == version
-                    && replica.getSchema().getVersion()
-                        == replica.getSchema().findCompatibleVersion(version)
-                    && replica
-                        .getSchema()
-                        .getPin()
-                        .equals(OptionalInt.of(replica.getSchema().getVersion()))
-                    && PinOverride.findWarning(replica.getDatabase()).isEmpty())) {
+    if (getDatabase().queryReplica(replica -> isPinned(replica, version))) {
       return;
     }
     try (Replica replica = Replica.open(key.databaseFile, key.clock)) {
       replica.getChangeReporter().setListener(this::reportChanges);
       pinSchema(replica, version);
     }
+  }
+
+  /** Leaves a failed compatible migration to sync, because each retry needs the write lock. */
+  private static boolean isPinned(Replica replica, int version) {
+    ReplicaSchema schema = replica.getSchema();
+    int pin = schema.findCompatibleVersion(version);
+    return schema.getApplicationVersion() == version
+        && schema.getPin().equals(OptionalInt.of(pin))
+        && (schema.getVersion() == pin
+            || (schema.getVersion() >= version && schema.getMigrationFailure().isPresent()))
+        && PinOverride.findWarning(replica.getDatabase()).isEmpty();
   }
 
   private void pinSchema(Replica replica, int version) {

@@ -4,7 +4,6 @@ import io.syncline.core.util.Text;
 import java.lang.reflect.Field;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
-import java.sql.Statement;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import org.sqlite.core.CoreResultSet;
@@ -98,14 +97,12 @@ final class SynclineResultSet extends JDBC4ResultSet {
     isAborted = false;
     ConnectionLocks unverifiedLocks = row > 1 ? locks : null; // The execution read the first row.
     locks = null;
-    // sqlite-jdbc would close the statement under this monitor, which OpenQueries locks second.
-    boolean closesStatement = closeStmt && !stmt.pointer.isClosed();
-    closeStmt = false;
-    synchronized (getDatabase()) {
-      super.close();
-    }
-    if (closesStatement) {
-      ((Statement) stmt).close();
+    // It can close the statement, which needs the monitor of OpenQueries. A write locks that one
+    // before the database's, so the connection's monitor must exclude the write.
+    synchronized (stmt.conn) {
+      synchronized (getDatabase()) {
+        super.close();
+      }
     }
     if (unverifiedLocks != null && !stmt.conn.isClosed()) {
       unverifiedLocks.checkRows();
@@ -123,6 +120,20 @@ final class SynclineResultSet extends JDBC4ResultSet {
           OUT_OF_RANGE_SQL_STATE);
     }
     return (int) value;
+  }
+
+  @Override
+  public boolean getBoolean(int columnIndex) throws SQLException {
+    return getLong(columnIndex) != 0;
+  }
+
+  @Override
+  public String getTableName(int columnIndex) throws SQLException {
+    synchronized (getDatabase()) {
+      return stmt.pointer instanceof QueryPointer pointer
+          ? pointer.getTableName(checkCol(columnIndex))
+          : super.getTableName(columnIndex);
+    }
   }
 
   private static @Nullable Field findResultSetField() {

@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.core.CoreResultSet;
@@ -103,7 +102,17 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   @Override
   public boolean execute(String sql, String[] columnNames) throws SQLException {
-    return executeKeyedInsert(sql, columnNames).isEmpty() && execute(sql);
+    return runCall(
+        () -> {
+          KeyReturningStatement insert =
+              prepareKeyedInsert(connection.getGuard().checkSingleStatement(sql), columnNames);
+          if (insert == null) {
+            return execute(sql);
+          }
+          boolean hasRows = insert.execute();
+          insert.copyKeys(insertedKeys);
+          return hasRows;
+        });
   }
 
   @Override
@@ -151,7 +160,7 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   @Override
   public @Nullable ResultSet getResultSet() throws SQLException {
-    return keyedInsert != null ? null : super.getResultSet();
+    return keyedInsert != null ? keyedInsert.getResultSet() : super.getResultSet();
   }
 
   @Override
@@ -285,18 +294,27 @@ final class SynclineStatement extends JDBC4Statement implements OpenQueries.Quer
 
   private OptionalLong executeKeyedInsert(CheckedSql statement, String[] columnNames)
       throws SQLException {
-    closeKeyedInsert();
-    internalClose();
-    Optional<KeyReturningStatement> insert =
-        GeneratedKeys.prepareInsert(connection, statement, columnNames);
-    if (insert.isEmpty()) {
+    KeyReturningStatement insert = prepareKeyedInsert(statement, columnNames);
+    if (insert == null) {
       return OptionalLong.empty();
     }
-    keyedInsert = insert.get();
-    keyedInsert.setQueryTimeout(getQueryTimeout());
-    updateCount = keyedInsert.executeLargeUpdate();
-    insert.get().copyKeys(insertedKeys);
+    updateCount = insert.executeLargeUpdate();
+    insert.copyKeys(insertedKeys);
     return OptionalLong.of(updateCount);
+  }
+
+  /** Returns null if {@code statement} is no insert that can return its keys. */
+  private @Nullable KeyReturningStatement prepareKeyedInsert(
+      CheckedSql statement, String[] columnNames) throws SQLException {
+    closeKeyedInsert();
+    internalClose();
+    KeyReturningStatement insert =
+        GeneratedKeys.prepareInsert(connection, statement, columnNames).orElse(null);
+    keyedInsert = insert;
+    if (insert != null) {
+      insert.setQueryTimeout(getQueryTimeout());
+    }
+    return insert;
   }
 
   private void closeKeyedInsert() throws SQLException {
