@@ -136,6 +136,14 @@ final class SynclineResultSet extends JDBC4ResultSet {
     }
   }
 
+  /** Another thread must not detach the query between the check of the cache and its refill. */
+  @Override
+  public void checkMeta() throws SQLException {
+    synchronized (getDatabase()) {
+      super.checkMeta();
+    }
+  }
+
   private static @Nullable Field findResultSetField() {
     try {
       Field field = CoreStatement.class.getDeclaredField("rs");
