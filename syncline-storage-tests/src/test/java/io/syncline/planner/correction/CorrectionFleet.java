@@ -136,7 +136,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   }
 
   /**
-   * Returns the arguments {@code seed} and {@code awaitsCorrections}, with both values for each
+   * Returns test arguments of a seed and a wait mode, with both values for each
    * seed.
    */
   static Stream<Arguments> combineWithWaitModes(LongStream seeds) {
