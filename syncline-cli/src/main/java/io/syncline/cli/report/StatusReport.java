@@ -7,6 +7,8 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.ValidationError;
 import io.syncline.core.util.Release;
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.LockWait;
 import io.syncline.pages.wal.WriteLockPoller;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
@@ -46,6 +48,11 @@ public final class StatusReport {
     Optional<LastSync> lastSync = LastSync.findLastSync(replica);
     String problem =
         WriteLockPoller.findBlockingLock(replica.getDatabase())
+            .map(
+                lock ->
+                    replica.findCorrectionWait().isPresent()
+                        ? describeLockDuringWait(replica)
+                        : lock)
             .orElseGet(() -> SyncProblem.readProblem(replica.getDatabase()).description());
     Outbox outbox = replica.getOutbox();
     long collectedClock =
@@ -170,5 +177,12 @@ public final class StatusReport {
         .addField("edit_count", restamping.editCount())
         .addField("clock_error_millis", errorMillis.isPresent() ? errorMillis.getAsLong() : null)
         .addField("method", restamping.isMeasured() ? "measured" : "estimated");
+  }
+
+  /** Another process's write pause looks like any other lock. */
+  private static String describeLockDuringWait(Replica replica) {
+    return Text.format(
+        "%s holds a lock on data.db; if it syncs this site, it is pausing writes until the awaited migration, and otherwise sync waits for its transaction",
+        LockWait.describeHolder(replica.getDatabase().getFile()));
   }
 }

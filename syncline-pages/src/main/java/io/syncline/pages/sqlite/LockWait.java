@@ -52,7 +52,12 @@ public final class LockWait implements AutoCloseable {
   public static String describeLock(Path file) {
     return Text.format(
         "sync waits for a lock on data.db that %s holds; unless it is running a migration or a large merge, end its open transaction",
-        findHolder(file).orElse("another connection"));
+        describeHolder(file));
+  }
+
+  /** Names the holder of the write lock on {@code file}. */
+  public static String describeHolder(Path file) {
+    return findHolder(file).orElse("another connection");
   }
 
   /** A read of the system's list skips entries while other processes change their locks. */

@@ -135,10 +135,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
     this.awaitsCorrections = awaitsCorrections;
   }
 
-  /**
-   * Returns test arguments of a seed and a wait mode, with both values for each
-   * seed.
-   */
+  /** Returns test arguments of a seed and a wait mode, with both values for each seed. */
   static Stream<Arguments> combineWithWaitModes(LongStream seeds) {
     return seeds
         .boxed()

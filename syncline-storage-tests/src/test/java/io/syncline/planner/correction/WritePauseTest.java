@@ -23,14 +23,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("full")
 class WritePauseTest {
   private static final int MAX_ROUND_COUNT = 6;
+  private static final int LONG_MIGRATION_ROUND_COUNT = 6;
   private static final String SCHEMA =
       """
       CREATE TABLE customer(id INTEGER PRIMARY KEY, region TEXT); INSERT INTO customer VALUES (1, 'north');
       CREATE TABLE job(id INTEGER PRIMARY KEY, customer_id INT)""";
   private static final String BACKFILL_SQL =
-      "ALTER TABLE job ADD region{version} TEXT; UPDATE job SET region{version} = (SELECT region FROM customer WHERE id = customer_id)";
+      "ALTER TABLE job ADD region{version} TEXT; UPDATE job SET region{version} = (SELECT region FROM customer WHERE id = customer_id); CREATE INDEX job_{version} ON job(customer_id, id)";
 
   @TempDir Path directory;
+  private String saveSql = "INSERT INTO job(id, customer_id) VALUES (?, 1)";
   private int savedRowCount;
 
   static LongStream listSeeds() {
@@ -42,12 +44,15 @@ class WritePauseTest {
   @MethodSource("listSeeds")
   void siteMigratesWhileItKeepsWritingUsedColumn(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    try (CorrectionFleet fleet = createFleet(seed % 2 == 0 ? WriterMode.SQL : WriterMode.PAGE)) {
+    WriterMode writerMode = seed % 2 == 0 ? WriterMode.SQL : WriterMode.PAGE;
+    int roundCount =
+        MAX_ROUND_COUNT + (writerMode == WriterMode.PAGE ? LONG_MIGRATION_ROUND_COUNT : 0);
+    try (CorrectionFleet fleet = createFleet(writerMode)) {
       int lastVersion = random.nextInt(2, 4);
       if (lastVersion == 3) {
         fleet.publishMigration(BACKFILL_SQL.replace("{version}", "3"));
       }
-      for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+      for (int round = 0; round < roundCount; round++) {
         for (Replica laptop : fleet.getReplicas().subList(1, 3)) {
           if (laptop.getSchema().getVersion() < lastVersion) {
             trySave(fleet, laptop);
@@ -61,6 +66,9 @@ class WritePauseTest {
           }
         }
         correctEdits(fleet);
+        if (writerMode == WriterMode.PAGE) { // Every migration is then a long one.
+          fleet.advanceTime(Duration.ofSeconds(110));
+        }
       }
 
       for (Replica laptop : fleet.getReplicas().subList(1, 3)) {
@@ -70,6 +78,27 @@ class WritePauseTest {
       }
       fleet.syncAll();
       fleet.assertRows("SELECT count(*) FROM job", String.valueOf(savedRowCount));
+    }
+  }
+
+  @Test
+  void siteMigratesWhileItKeepsUpdatingUsedColumn() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.SQL)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      trySave(fleet, laptop);
+      saveSql = "UPDATE job SET customer_id = ?";
+      pullAndUpdatePause(fleet, laptop);
+      assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.PAUSED);
+      pushEdits(fleet, laptop);
+      correctEdits(fleet);
+      assertThat(trySave(fleet, laptop)).isFalse();
+
+      assertThat(pullAndUpdatePause(fleet, laptop)).isEqualTo(State.NOT_WAITING);
+      assertThat(
+              CorrectionFleet.queryRows(
+                  laptop.getDatabase(), "SELECT customer_id, region2 FROM job"))
+          .containsExactly("2|NULL");
+      assertThat(trySave(fleet, laptop)).isTrue();
     }
   }
 
@@ -124,6 +153,39 @@ class WritePauseTest {
   }
 
   @Test
+  void longMigrationDelaysThePause() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.PAGE)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      trySave(fleet, laptop);
+      pullAndUpdatePause(fleet, laptop);
+      assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.RESTARTED);
+      assertThat(laptop.getSchema().hasLongMigration()).isTrue();
+      fleet.advanceTime(Duration.ofMinutes(9));
+      trySave(fleet, laptop);
+      assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.RESTARTED);
+      assertThat(confirmAndSave(fleet, laptop, Duration.ofMinutes(1))).isEqualTo(State.PAUSED);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("fix13")
+  void longMigrationOfWritingSiteRunsOutsideTheLock() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.PAGE)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      trySave(fleet, laptop);
+      pullAndUpdatePause(fleet, laptop);
+      confirmAndSave(fleet, laptop, Duration.ZERO);
+      fleet.advanceTime(Duration.ofMinutes(10));
+      trySave(fleet, laptop);
+      confirmAndSave(fleet, laptop, Duration.ZERO);
+
+      assertThat(laptop.getSchema().hasLongMigration())
+          .as("the page writer builds the copies")
+          .isTrue();
+    }
+  }
+
+  @Test
   void timeoutReleasesLockWithoutTheReplicaThread() {
     try (CorrectionFleet fleet = createFleet(WriterMode.SQL);
         WalManager walManager =
@@ -154,14 +216,11 @@ class WritePauseTest {
     return pullAndUpdatePause(fleet, laptop);
   }
 
-  /** Inserts a row through an application's connection, unless the write lock is held. */
+  /** Runs {@link #saveSql} through an application's connection, unless the write lock is held. */
   private boolean trySave(CorrectionFleet fleet, Replica laptop) {
     int previousCount = savedRowCount;
     try (Database application = Database.open(laptop.getDatabase().getFile(), fleet)) {
-      application.runOptionalTransaction(
-          () ->
-              application.execute(
-                  "INSERT INTO job(id, customer_id) VALUES (?, 1)", ++savedRowCount));
+      application.runOptionalTransaction(() -> application.execute(saveSql, ++savedRowCount));
     }
     fleet.advanceTime(Duration.ofMillis(10));
     return savedRowCount > previousCount;

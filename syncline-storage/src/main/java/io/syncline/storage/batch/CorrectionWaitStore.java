@@ -2,12 +2,15 @@ package io.syncline.storage.batch;
 
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.sqlite.Metadata;
 import java.util.Optional;
 
 /** Stores that a site postpones its next migration until late edits are confirmed. */
 public final class CorrectionWaitStore {
   private static final String OWN_NAME = "correction_wait:own";
   private static final String OTHER_NAME = "correction_wait:other";
+
+  private static final String RESTART_NAME = "correction_wait:first_restart";
 
   private final Database database;
 
@@ -52,6 +55,21 @@ public final class CorrectionWaitStore {
                         stored.version));
           });
     }
+  }
+
+  /** Returns the {@code nowMillis} of the first call since the site's last migration. */
+  public long recordFirstRestart(long nowMillis) {
+    Metadata metadata = new Metadata(database);
+    if (metadata.getLong(RESTART_NAME) == 0) {
+      database.runInTransaction(() -> metadata.setValue(RESTART_NAME, nowMillis));
+    }
+    return metadata.getLong(RESTART_NAME);
+  }
+
+  /** Call it in the transaction of each migration. */
+  public void recordMigration() {
+    clearWait();
+    database.execute("DELETE FROM _syncline_meta WHERE name = ?", RESTART_NAME);
   }
 
   public void clearWait() {

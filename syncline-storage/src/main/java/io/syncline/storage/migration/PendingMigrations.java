@@ -175,7 +175,7 @@ public final class PendingMigrations {
     new Conflicts(database).updateNames(migrations.get(migrations.size() - 1).getCatalog());
     new QuarantinedBatchStore(database).recordMigration(migrations.get(0).getVersion() - 1);
     state.setFailure(null);
-    new CorrectionWaitStore(database).clearWait();
+    new CorrectionWaitStore(database).recordMigration();
     waitsByMigrationHash.clear();
     deleteExpiredConfirmations(migrations.get(0));
   }

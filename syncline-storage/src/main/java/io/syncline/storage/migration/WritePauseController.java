@@ -32,6 +32,14 @@ public final class WritePauseController {
   /** Limits pauses that end without a migration to a fifth of the time. */
   private static final int RETRY_DELAY_FACTOR = 4;
 
+  /** A pause would not end the failure, unless its cause was removed meanwhile. */
+  private static final long FAILURE_RETRY_DELAY_MILLIS = 600_000;
+
+  /**
+   * A long migration runs without the lock if the application leaves it the time within this delay.
+   */
+  private static final long LONG_MIGRATION_DELAY_MILLIS = 600_000;
+
   private final ReplicaSchema schema;
   private final WritePause pause;
 
@@ -46,7 +54,7 @@ public final class WritePauseController {
   /** The limits of the pause that was active in the last {@link #updatePause}, if any. */
   private @Nullable Period period;
 
-  private record Period(long startUptimeMillis, long timeoutMillis) {}
+  private record Period(int version, long startUptimeMillis, long timeoutMillis) {}
 
   /** The state of the wait after {@link #updatePause}. */
   public enum State {
@@ -72,15 +80,14 @@ public final class WritePauseController {
     Optional<Wait> wait = new CorrectionWaitStore(schema.getDatabase()).findWait();
     if (wait.isEmpty()) {
       stopPause();
-      version = 0;
-      period = null;
-      return State.NOT_WAITING;
     }
     if (period != null && !pause.isActive()) {
-      long uptimeMillis = schema.getClock().getUptime().millis();
-      long durationMillis = Math.min(period.timeoutMillis, uptimeMillis - period.startUptimeMillis);
-      retryUptimeMillis = uptimeMillis + RETRY_DELAY_FACTOR * durationMillis;
+      retryUptimeMillis = computeRetryUptimeMillis(period);
       period = null;
+    }
+    if (wait.isEmpty()) {
+      version = 0;
+      return State.NOT_WAITING;
     }
     long confirmedClock =
         new CorrectionConfirmations(schema.getDatabase())
@@ -99,17 +106,42 @@ public final class WritePauseController {
     pause.stopPause();
   }
 
+  private long computeRetryUptimeMillis(Period ended) {
+    long uptimeMillis = schema.getClock().getUptime().millis();
+    if (schema.getMigrationFailure().isPresent()) {
+      return uptimeMillis + FAILURE_RETRY_DELAY_MILLIS;
+    }
+    long durationMillis = Math.min(ended.timeoutMillis, uptimeMillis - ended.startUptimeMillis);
+    return schema.getVersion() >= ended.version
+        ? 0
+        : uptimeMillis + RETRY_DELAY_FACTOR * durationMillis;
+  }
+
+  /**
+   * Returns whether a pause would put a long migration under the lock before its delay has passed.
+   */
+  private boolean delaysLongMigration() {
+    long nowMillis = schema.getClock().getEpochMillis();
+    return schema.hasLongMigration()
+        && Math.abs(
+                nowMillis
+                    - new CorrectionWaitStore(schema.getDatabase()).recordFirstRestart(nowMillis))
+            < LONG_MIGRATION_DELAY_MILLIS;
+  }
+
   private boolean tryStartPause(long confirmedClock) {
     long latencyMillis =
         Math.max(0, schema.getClock().getEpochMillis() - Timestamp.toEpochMillis(confirmedClock));
     long uptimeMillis = schema.getClock().getUptime().millis();
-    if (latencyMillis > MAX_TIMEOUT_MILLIS || uptimeMillis < retryUptimeMillis) {
+    if (latencyMillis > MAX_TIMEOUT_MILLIS
+        || uptimeMillis < retryUptimeMillis
+        || delaysLongMigration()) {
       return false;
     }
     long timeoutMillis =
         Math.min(MAX_TIMEOUT_MILLIS, MIN_TIMEOUT_MILLIS + TIMEOUT_LATENCY_FACTOR * latencyMillis);
     baselineClock = confirmedClock;
-    period = new Period(uptimeMillis, timeoutMillis);
+    period = new Period(version, uptimeMillis, timeoutMillis);
     LOGGER.info(
         "pausing writes until the migration to version={}, for at most timeoutMillis={}",
         version,

@@ -362,6 +362,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     packScheduler.runHeartbeat();
     publicationRecovery.runHeartbeat();
     localWriter.pushAllBatches();
+    services.getApplier().setWritePauseAllowed(localWriter.isRunning() && !gossip.isIsolated());
     services.getApplier().requestStep();
     statistics.measureLog(statsPublisher::requestRun);
     if (readiness.getUnavailableReason() == null) {

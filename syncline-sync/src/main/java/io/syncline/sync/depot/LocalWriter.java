@@ -56,7 +56,6 @@ final class LocalWriter {
           recordClockCheck(clockMonitor),
           unused -> {
             started.isClockCheckStored = true;
-            services.getApplier().setWritePauseAllowed(isRunning());
             pushAllBatches();
           },
           started::onPushFailure);
@@ -105,7 +104,6 @@ final class LocalWriter {
     if (session != null) {
       session.sender.stop();
       session = null;
-      services.getApplier().setWritePauseAllowed(false);
     }
     waiters.addAll(nextWaiters);
     nextWaiters.clear();

@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""A8: saves proceed while a migration rewrites a large table, also after a short burst of late edits.
+
+The file backfills the small table `job` and rewrites the large table `reading`. Trigger: the application inserts jobs
+for the first seconds after the publication. Afterwards, and throughout in the control, it saves in a third table.
+"""
+
+import sqlite3
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from fleet import Fleet, PromiseViolation, SetupError, run_scenario
+from support.migrations import VERSION_QUERY, write_migration
+from support.sync_processes import format_series, start_command, start_watch
+from support.write_pauses import BACKFILL_SQL, SCHEMA_SQL
+
+LARGE_SCHEMA_SQL = f"""
+CREATE TABLE visit(id INTEGER PRIMARY KEY);
+CREATE TABLE reading(id INTEGER PRIMARY KEY, serial TEXT, seal TEXT);
+{format_series(700_000)} INSERT INTO reading SELECT value, hex(randomblob(16)), hex(randomblob(8)) FROM series;
+"""
+REWRITE_SQL = """
+CREATE INDEX reading_serial ON reading(serial);
+CREATE INDEX reading_seal ON reading(seal);
+ALTER TABLE reading ADD label TEXT;
+UPDATE reading SET label = lower(serial);
+"""
+BUSY_TIMEOUT_S = 5  # The default of Python's sqlite3.
+BURST_DURATION_S = 10
+
+
+def save_during_rewrite(fleet: Fleet, is_control: bool) -> None:
+    fleet.start_headquarters(SCHEMA_SQL + LARGE_SCHEMA_SQL)
+    fleet.add_devices("ana")
+    start_watch(fleet, "ana")
+    write_migration(fleet, BACKFILL_SQL + REWRITE_SQL)
+    process = start_command(fleet, "migrate", "migrate", "hq", str(fleet.root / "migrations"), "--yes")
+    burst_end_time = deadline = time.monotonic() + 600
+    with fleet.open_database("ana") as connection:
+        connection.execute(f"PRAGMA busy_timeout = {BUSY_TIMEOUT_S * 1000}")
+        while connection.execute(VERSION_QUERY).fetchall() != [(2,)]:
+            if process.poll() or time.monotonic() > deadline:
+                raise SetupError(f"the laptop does not migrate; migrate has exit_code={process.returncode}")
+            if process.returncode == 0:
+                burst_end_time = min(burst_end_time, time.monotonic() + BURST_DURATION_S)
+            table_name = "job" if not is_control and time.monotonic() < burst_end_time else "visit"
+            try:
+                connection.execute(f"INSERT INTO {table_name} DEFAULT VALUES")
+            except sqlite3.OperationalError as error:
+                raise PromiseViolation(f"a save fails after busy_timeout={BUSY_TIMEOUT_S} s: {error}") from None
+            time.sleep(0.05)
+
+
+run_scenario(save_during_rewrite)
