@@ -11,6 +11,8 @@ import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.migration.WritePauseController.State;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -23,6 +25,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("full")
 class WritePauseTest {
   private static final int MAX_ROUND_COUNT = 6;
+
+  /**
+   * A pause starts in one round, pushes in the next, and then awaits its own and the other site's
+   * correction.
+   */
+  private static final int MAX_BLOCKED_ROUND_COUNT = 3;
+
   private static final int LONG_MIGRATION_ROUND_COUNT = 6;
   private static final String SCHEMA =
       """
@@ -48,6 +57,7 @@ class WritePauseTest {
     int roundCount =
         MAX_ROUND_COUNT + (writerMode == WriterMode.PAGE ? LONG_MIGRATION_ROUND_COUNT : 0);
     try (CorrectionFleet fleet = createFleet(writerMode)) {
+      Map<Integer, Integer> blockedRoundCounts = new HashMap<>();
       int lastVersion = random.nextInt(2, 4);
       if (lastVersion == 3) {
         fleet.publishMigration(BACKFILL_SQL.replace("{version}", "3"));
@@ -62,7 +72,11 @@ class WritePauseTest {
             }
             trySave(fleet, laptop);
             pullAndUpdatePause(fleet, laptop);
-            trySave(fleet, laptop);
+            if (!trySave(fleet, laptop)) {
+              assertThat(blockedRoundCounts.merge(laptop.getSiteId(), 1, Integer::sum))
+                  .as("blocked rounds of siteId=%d", laptop.getSiteId())
+                  .isLessThanOrEqualTo(MAX_BLOCKED_ROUND_COUNT);
+            }
           }
         }
         correctEdits(fleet);
