@@ -81,7 +81,8 @@ class BatchSchedulerTest {
   private final List<Transaction> transactions = new ArrayList<>();
 
   /** {@code seenInsertIds} has, by updated key, the transaction that inserted the author's row. */
-  private record Transaction(int deletedKey, Map<Integer, Integer> seenInsertIds) {}
+  private record Transaction(
+      int deletedKey, Map<Integer, Integer> seenInsertIds, Set<Integer> seenIds) {}
 
   @BeforeEach
   void createFleet() {
@@ -626,7 +627,7 @@ class BatchSchedulerTest {
         fleet.commitBatch(
             site,
             "BEGIN; " + sql + "; INSERT INTO ledger VALUES (" + transactions.size() + "); COMMIT");
-    transactions.add(new Transaction(deletedKey, seenInsertIds));
+    transactions.add(new Transaction(deletedKey, seenInsertIds, readLedger(site)));
     publishBatch(batch, streamIndex);
   }
 
@@ -753,7 +754,25 @@ class BatchSchedulerTest {
                           site.getSiteId(), id, key, insertId)
                       .isTrue());
     }
+    ids.stream().filter(id -> !previousIds.contains(id)).forEach(id -> checkUpdatedRows(site, id));
     return result;
+  }
+
+  /** No row that transaction {@code id} updates precedes a DELETE that its author had seen. */
+  private void checkUpdatedRows(Replica site, int id) {
+    Transaction update = transactions.get(id);
+    readInsertIds(site, "TRUE")
+        .forEach(
+            (key, insertId) ->
+                assertThat(update.seenIds)
+                    .as(
+                        "siteId=%d shows transaction=%d on key=%d of insertId=%d",
+                        site.getSiteId(), id, key, insertId)
+                    .noneMatch(
+                        other ->
+                            transactions.get(other).deletedKey == key
+                                && other > insertId
+                                && other < update.seenInsertIds.getOrDefault(key, 0)));
   }
 
   private void collectClocks(Replica site) {
