@@ -114,6 +114,36 @@ class BatchSchedulerTest {
     runHistory(seed);
   }
 
+  /** Each step reinserts or updates one of two keys, and every update follows a collection. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void showsNoUpdateOnAnEarlierRowInGeneratedHistory(int seed) {
+    Random random = new Random(seed);
+    int[] allStreams = IntStream.range(0, STREAM_COUNT).toArray();
+    Replica reader = fleet.joinFrom(source);
+    reader.setWriterMode(seed % 2 == 0 ? WriterMode.PAGE : WriterMode.SQL);
+    for (int step = 0; step < 30; step++) {
+      int key = random.nextInt(2);
+      switch (random.nextInt(3)) {
+        case 0 -> {
+          deleteJob(headquarters, key, random.nextInt(2));
+          insertJob(headquarters, key, random.nextInt(2));
+        }
+        case 1 -> {
+          // A site with an unacknowledged edit collects no later clock.
+          Replica updater = fleet.joinFrom(source);
+          FeatureLevelStore.writeLevel(updater.getDatabase(), FeatureLevel.LEVEL_5);
+          collectClocks(updater);
+          updateJobs(updater, "id = " + key, 2);
+          pullStreams(reader, 2);
+        }
+        default -> pullStreams(reader, random.nextBoolean() ? allStreams : new int[] {key});
+      }
+    }
+    pullStreams(reader, allStreams);
+    assertConverged(reader);
+  }
+
   static IntStream listSeeds() {
     return IntStream.range(5, Integer.getInteger("syncline.scheduler.seedCount", 25));
   }
@@ -206,6 +236,12 @@ class BatchSchedulerTest {
     }
     assertThat(readLedger(reader)).containsExactly(1);
     assertThat(readInsertIds(reader, "state = 'done'")).isEqualTo(Map.of(1, 2));
+  }
+
+  @Test
+  @ExpectedFailure("hold17")
+  void holdsUpdateOfAHeldReinsertBelowFeatureLevel5() {
+    holdsUpdateOfAReinsertedRowWhoseDeleteIsInTransit(WriterMode.SQL, true, FeatureLevel.LEVEL_4);
   }
 
   private Batch updateAsNewSite(Replica origin, FeatureLevel level) {

@@ -273,10 +273,7 @@ final class RowDependencies {
             && seen.time().clock()
                 > appliedClocksBySiteId.computeIfAbsent(
                     seen.time().siteId(), stores.applied::getMaxClock);
-    if (isStored
-        && deleteClock == 0
-        && seen.kind() == SeenInsert.Kind.COLLECTED
-        && header.siteId() != stores.siteId) {
+    if (isStored && deleteClock == 0 && isCollectedElsewhere(header, seen)) {
       return findCollectedReinsert(batch, table, row, events, selectedHashes);
     } else if (isStored && deleteClock == 0 && !isInsertUnapplied) {
       return null;
@@ -288,7 +285,9 @@ final class RowDependencies {
             state.hasUnsealedEdits ? stores.unsealedRows.findEdits(table, row.key()) : null);
     if ((isStored && deleteClock == 0)
         || (times.isVisible() && getClock(times.insertTime()) >= deleteClock)) {
-      if (!isInsertUnapplied
+      if (isCollectedElsewhere(header, seen)) {
+        return findCollectedReinsert(batch, table, row, events, selectedHashes);
+      } else if (!isInsertUnapplied
           || !namesLaterInsert(seen, times, state.horizon)
           || replacesRow(seen, times, events, state)) {
         return null;
@@ -326,6 +325,33 @@ final class RowDependencies {
         : createDependency(batch, row, List.of(), true, insertClock, selectedHashes);
   }
 
+  private boolean isCollectedElsewhere(BatchHeader header, SeenInsert seen) {
+    return seen.kind() == SeenInsert.Kind.COLLECTED && header.siteId() != stores.siteId;
+  }
+
+  /**
+   * Returns the clock before which an INSERT among {@code events} can be that of an earlier row
+   * than the one that the author of {@code batch} saw.
+   */
+  private long findMinSupplierClock(Batch batch, SeenInsert seen, List<Event> events) {
+    if (!isCollectedElsewhere(batch.header(), seen)) {
+      return 0;
+    } else if (!getSnapshot().areCutsCovered
+        && !stores.awaited.isWriteSkipped(stores.awaited.findAcceptanceBound(batch))) {
+      return seen.time().clock();
+    }
+    long deleteClock = 0;
+    long minClock = 0;
+    for (Event event : events) {
+      if (event.isDelete()) {
+        deleteClock = event.clock();
+      } else if (event.clock() < seen.time().clock()) {
+        minClock = deleteClock;
+      }
+    }
+    return minClock;
+  }
+
   /** {@code events} are the unapplied ones after the DELETE of the absent {@code row}. */
   private @Nullable Dependency createDependency(
       Batch batch,
@@ -341,8 +367,10 @@ final class RowDependencies {
     List<Hash> supplierHashes = new ArrayList<>();
     long maxClock = Math.max(header.maxClock(), seen.time().clock()); // A correction is backdated.
 
+    long minClock = findMinSupplierClock(batch, seen, events);
     events.stream()
-        .filter(event -> !event.isDelete() && event.clock() <= maxClock)
+        .filter(
+            event -> !event.isDelete() && event.clock() >= minClock && event.clock() <= maxClock)
         .forEach(event -> supplierHashes.add(0, event.batch().hash()));
     // A depot had accepted a collected INSERT before this batch was written.
     Timestamp awaitedTime =
