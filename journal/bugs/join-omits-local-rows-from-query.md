@@ -1,19 +1,20 @@
-# A joining site lacked the local rows that a migration selects (local60)
+# A joining site lacks the local rows that a migration selects (open, local60)
 
 **Found by** an independent, model-run test of local objects, snapshots and old applications.
 
-**Symptom.** A file filled a local table with `INSERT ... SELECT` from a replicated one. A later site had no such rows, so its counter triggers updated nothing.
+**Symptom.** A file fills a local table with `INSERT ... SELECT` from a replicated one. A later site has no such rows, so its counter triggers update nothing.
 
-**Cause.** `MigrationDefinedLocalObjects` ran the files on empty tables, and then fired only INSERT triggers.
+**Cause.** `MigrationDefinedLocalObjects` runs the files on empty tables, and then fires only INSERT triggers.
 
-**Fix.** `LocalQueryReplay` copies the site's present rows, by column id, into the copy of the schema for the duration of such a statement. A table whose
-INSERT triggers write the local table stays empty, because they would count its rows twice.
+**A fix failed.** The rows of that version no longer exist. The attempt ran the statement on the site's present rows, and left out the tables whose INSERT triggers write the local table.
+An independent, model-run test then got silent wrong values where rows had been absent or right, so it was undone:
 
-**Limit.** The rows of that version no longer exist. If an input was dropped or converted, or the present rows fail the statement, the site still lacks the rows, and `status` names the table.
-So it does if a later file updates the local table, which could convert a value twice.
+| File | A joining site had |
+|---|---|
+| Seeds a stock from `part.stock`, and a trigger adds each `movement` | Each movement twice, because the present stock includes it |
+| Seeds `sum(quantity)` of the trigger's table | NULL totals, because that table was left out |
+| Fills one local table from another | An empty first table, unreported |
 
-**Rejected on paper.** Running the statement on the site's own schema: its names can have changed, and later steps on the local table would be missed.
+Which of the two sources accounts for a row is the application's knowledge, and is in neither statement.
 
-**Cost.** A join with local tables runs the migrations on a second copy, and copies each input to a temporary file. Not measured.
-
-**Tests.** `JoinedLocalQueryTest` (12 of its first 15 cases failed before the fix), `join_omits_local_rows_from_query.py`.
+**Test.** `join_omits_local_rows_from_query.py`, an expected failure. `join_counts_movements_twice.py` guards the first case.

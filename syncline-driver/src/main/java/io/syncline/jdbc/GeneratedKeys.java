@@ -50,7 +50,7 @@ final class GeneratedKeys {
       throws SQLException {
     SqlStatement parsed = SqlStatement.parse(statement.text());
     Optional<InsertTarget> target = InsertTarget.findTarget(parsed);
-    if (target.isEmpty() || (columnNames.length > 0 && !target.get().isOrdinaryTable(connection))) {
+    if (target.isEmpty() || (columnNames.length > 0 && target.get().isVirtualTable(connection))) {
       return Optional.empty();
     }
     List<String> names =

@@ -6,7 +6,6 @@ import io.syncline.core.sql.TokenCursor;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** The table or view of an insert. {@code schemaName} is empty for an unqualified name. */
 record InsertTarget(String schemaName, String tableName) {
@@ -39,8 +38,8 @@ record InsertTarget(String schemaName, String tableName) {
         .contains("pk");
   }
 
-  /** Returns false for a view or a virtual table, whose RETURNING clause has no assigned key. */
-  boolean isOrdinaryTable(SynclineConnection connection) throws SQLException {
+  /** The RETURNING clause of a virtual table has no assigned key. */
+  boolean isVirtualTable(SynclineConnection connection) throws SQLException {
     List<String> types =
         connection.queryDefinition(
             this,
@@ -48,7 +47,7 @@ record InsertTarget(String schemaName, String tableName) {
                 + " ORDER BY schema <> 'temp'",
             tableName,
             schemaName);
-    return !types.isEmpty() && !Set.of("view", "virtual").contains(types.get(0));
+    return !types.isEmpty() && types.get(0).equals("virtual");
   }
 
   private String formatPragmaCall(String pragmaName) {

@@ -60,7 +60,7 @@ class LocalObjectTest extends FleetTestBase {
       assertThat(insertRow(connection, "local_note(title)", "rowid", 1)).containsExactly("1");
       assertThat(insertRow(connection, "part(title)", "rowid", 1)).containsExactly("1");
       assertThat(insertRow(connection, "main.part(code)", "code", 1)).containsExactly("pump");
-      assertThat(insertRow(connection, "titles(title)", "id", 0)).isEmpty();
+      assertThat(insertRow(connection, "titles(title)", "title", 1)).containsExactly("pump");
     }
   }
 

@@ -119,17 +119,6 @@ public final class SqlStatement {
     return names;
   }
 
-  /** Returns the case-folded names of the tables and views into which the statement inserts. */
-  public Set<String> findInsertedTables() {
-    Set<String> names = new HashSet<>();
-    for (TokenCursor cursor = new TokenCursor(tokens); cursor.hasNext(); ) {
-      if (cursor.readToken().matches("INTO")) {
-        names.add(SqlText.foldCase(cursor.readQualifiedName()));
-      }
-    }
-    return names;
-  }
-
   /** Returns the case-folded column names that the SET clauses assign. */
   public Set<String> findAssignedNames() {
     Set<String> names = new HashSet<>();

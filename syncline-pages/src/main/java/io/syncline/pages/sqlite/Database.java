@@ -128,11 +128,6 @@ public final class Database implements AutoCloseable {
     return connect(Path.of("memory"), ":memory:", Clock.SYSTEM, new SQLiteConfig());
   }
 
-  /** Opens a private database that spills to a temporary file, which closing deletes. */
-  public static Database createTemporary() {
-    return connect(Path.of("temporary"), "file:", Clock.SYSTEM, new SQLiteConfig());
-  }
-
   /** A URI keeps a '?' in a directory name from being read as the start of options. */
   public static String toUri(Path file) {
     URI uri = file.toAbsolutePath().toUri();

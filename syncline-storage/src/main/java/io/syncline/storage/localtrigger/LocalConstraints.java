@@ -77,10 +77,16 @@ final class LocalConstraints {
 
   /** Returns the case-folded names of the tables into which a trigger inserts. */
   static Set<String> listFilledNames(List<SchemaObject> objects) {
-    return objects.stream()
-        .filter(SchemaObject::isTrigger)
-        .flatMap(trigger -> trigger.parseSql().findInsertedTables().stream())
-        .collect(Collectors.toSet());
+    Set<String> names = new TreeSet<>();
+    for (SchemaObject trigger : objects.stream().filter(SchemaObject::isTrigger).toList()) {
+      for (TokenCursor cursor = new TokenCursor(trigger.parseSql().getTokens());
+          cursor.hasNext(); ) {
+        if (cursor.readToken().matches("INTO")) {
+          names.add(SqlText.foldCase(cursor.readToken().getName()));
+        }
+      }
+    }
+    return names;
   }
 
   /** Returns whether each row of the triggers' tables is known to satisfy its CHECKs. */

@@ -2,7 +2,6 @@ package io.syncline.storage.migration;
 
 import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
-import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.StatementKind;
@@ -15,17 +14,12 @@ import io.syncline.storage.schema.TableInfo;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Creates the local objects that migrations define on a replica that came from a snapshot. */
 final class MigrationDefinedLocalObjects {
   /** Marks a snapshot whose unreplicated tables lack the rows that migrations insert. */
   private static final String HAS_CLEARED_TABLES = "has_cleared_tables";
-
-  private static final String MISSING_INPUT =
-      "a migration filled it with a query that this site could not repeat when it joined, so it may need a refill";
 
   private MigrationDefinedLocalObjects() {}
 
@@ -91,55 +85,23 @@ final class MigrationDefinedLocalObjects {
   }
 
   private static Database createEmptyCopy(Database database, Catalog catalog) {
-    return StepRunner.createEmptyCopy(readHistory(database, catalog));
-  }
-
-  private static List<Migration> readHistory(Database database, Catalog catalog) {
     MigrationStore store = new MigrationStore(database);
-    return IntStream.rangeClosed(1, catalog.getVersion())
-        .mapToObj(version -> store.findMigration(version).orElseThrow())
-        .toList();
-  }
-
-  /** Returns a copy with the rows of the missing local tables, and reports those that lack some. */
-  private static Database createCopyWithLocalRows(Database database, Catalog catalog) {
-    Database emptyCopy = createEmptyCopy(database, catalog);
-    List<SchemaObject> objects = SchemaObject.readApplicationObjects(emptyCopy);
-    boolean hasClearedTables = new Metadata(database).getLong(HAS_CLEARED_TABLES) != 0;
-    Set<String> missingNames =
-        objects.stream()
-            .filter(object -> object.isTable() && catalog.findLiveTable(object.name()).isEmpty())
-            .filter(
-                table ->
-                    table.isLocal()
-                        ? SchemaObject.find(database, "table", table.name()).isEmpty()
-                        : hasClearedTables && isOrdinaryTable(database, table.name()))
-            .map(table -> SqlText.foldCase(table.name()))
-            .collect(Collectors.toSet());
-    if (missingNames.isEmpty()) {
-      return emptyCopy;
-    }
-    emptyCopy.close();
-    LocalQueryReplay replay =
-        new LocalQueryReplay(database, readHistory(database, catalog), objects, missingNames);
-    Database copy = replay.createCopy();
-    replay
-        .getSkippedStatements()
-        .forEach((name, sql) -> SiteObjects.recordChange(database, name, MISSING_INPUT, sql));
-    return copy;
+    return StepRunner.createEmptyCopy(
+        IntStream.rangeClosed(1, catalog.getVersion())
+            .mapToObj(version -> store.findMigration(version).orElseThrow())
+            .toList());
   }
 
   /**
    * Creates the missing objects in the state that they would have if the site had run the
-   * migrations with the input of a {@link LocalQueryReplay}, and then merged each row. Needs a
-   * transaction.
+   * migrations without rows, and then merged each row. Needs a transaction.
    */
   static void createMissingObjects(Database database, Catalog catalog) {
     if (catalog.getLocalObjectNames().isEmpty()) {
       return;
     }
     List<SchemaObject> missingTriggers = new ArrayList<>();
-    try (Database emptyCopy = createCopyWithLocalRows(database, catalog)) {
+    try (Database emptyCopy = createEmptyCopy(database, catalog)) {
       for (SchemaObject object : SchemaObject.readApplicationObjects(emptyCopy)) {
         // A virtual table precedes its shadow tables and creates them.
         if (!object.isLocal()

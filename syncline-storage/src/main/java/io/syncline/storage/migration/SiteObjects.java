@@ -398,18 +398,13 @@ final class SiteObjects {
   }
 
   private void recordChange(SchemaObject object, String change) {
-    recordChange(database, object.name(), change, object.sql());
-  }
-
-  /** Makes {@code status} report {@code change} for the object {@code name}. */
-  static void recordChange(Database database, String name, String change, String sql) {
     if (SchemaObject.find(database, "table", REMOVED_OBJECT_TABLE).isEmpty()) {
       database.executeScript(CREATE_TABLE_SQL);
     }
     database.execute(
         "INSERT INTO " + REMOVED_OBJECT_TABLE + "(name, change, sql) VALUES (?, ?, ?)",
-        name,
+        object.name(),
         change,
-        sql);
+        object.sql());
   }
 }

@@ -17,7 +17,6 @@ import io.syncline.storage.schema.SchemaObject;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /** Runs the steps of a migration on a replica without capture, or on any copy of its schema. */
 public final class StepRunner {
@@ -40,32 +39,15 @@ public final class StepRunner {
       Migration migration,
       List<MigrationStep> steps,
       FailureListener listener) {
-    runSteps(database, previous, migration, steps, listener, Runnable::run);
-  }
-
-  /** Passes each step to {@code wrapper}, which must run it. */
-  public static void runWrappedSteps(
-      Database database, Catalog previous, Migration migration, Consumer<Runnable> wrapper) {
-    runSteps(
-        database, previous, migration, migration.getSteps(), (table, column, key) -> {}, wrapper);
-  }
-
-  private static void runSteps(
-      Database database,
-      Catalog previous,
-      Migration migration,
-      List<MigrationStep> steps,
-      FailureListener listener,
-      Consumer<Runnable> wrapper) {
     Catalog catalog = migration.getCatalog();
     Map<Integer, TableRedefinition> redefinitions =
         TableRedefinition.prepareTables(database, previous, migration);
     for (MigrationStep step : steps) {
       if (step instanceof RedefineTable redefinition) {
         TableRedefinition table = Objects.requireNonNull(redefinitions.get(redefinition.tableId()));
-        wrapper.accept(() -> table.redefineTable(step.sql(), listener));
+        table.redefineTable(step.sql(), listener);
       } else {
-        wrapper.accept(() -> executeSql(database, step.sql()));
+        executeSql(database, step.sql());
       }
     }
     if (catalog.getUserVersion() != previous.getUserVersion()) {
