@@ -20,6 +20,7 @@ import io.syncline.storage.capture.ReplaySchema;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.outbox.ReplayMarker;
 import io.syncline.storage.row.GarbageCollectionHorizon;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -89,6 +91,7 @@ public final class ExportReplay implements AutoCloseable {
   private final Set<RowReference> deletedRows = new HashSet<>();
   private final Set<Integer> writtenTableIds = new HashSet<>();
 
+  private @Nullable SnapshotTimestamps snapshotTimestamps;
   private @Nullable Target target;
   private @Nullable Writer writer;
   private boolean hasSkippedTemporaryValues;
@@ -119,6 +122,14 @@ public final class ExportReplay implements AutoCloseable {
     runner.executeUpdate(ReplayedWrites.CREATE_TABLE_SQL);
     runner.executeUpdate(
         "CREATE TABLE IF NOT EXISTS " + LARGE_VALUE_TABLE + "(id INTEGER PRIMARY KEY, value)");
+  }
+
+  /**
+   * Sets the source of a depot's snapshot, which dates the site's values for the edits before its
+   * horizon. The first such edit calls it. The caller deletes the file after {@link #close}.
+   */
+  public void setSnapshotSource(Supplier<Optional<Path>> snapshotSource) {
+    snapshotTimestamps = new SnapshotTimestamps(replica.getSchema(), snapshotSource);
   }
 
   /** Returns whether {@code sql} is the statement at which a replay starts. */
@@ -293,7 +304,12 @@ public final class ExportReplay implements AutoCloseable {
               && !keyList.contains(Value.NULL));
       key = RowKey.of(table, keyList);
       reference = new RowReference(table.getId(), key);
-      stored = target.rows.readRow(table, key);
+      RowState row = target.rows.readRow(table, key);
+      long minClock = clocks.values().stream().reduce(edit.clock(), Math::min);
+      stored =
+          snapshotTimestamps != null && minClock < horizonClock
+              ? snapshotTimestamps.restoreTimestamps(table, row, horizonClock)
+              : row;
       replayed = new ReplayedWrites(replica, table, key);
       if (writtenTableIds.add(table.getId())) {
         warnOfMissedStatements();
@@ -606,6 +622,9 @@ public final class ExportReplay implements AutoCloseable {
     }
     if (target != null) {
       target.translator.close();
+    }
+    if (snapshotTimestamps != null) {
+      snapshotTimestamps.close();
     }
   }
 }

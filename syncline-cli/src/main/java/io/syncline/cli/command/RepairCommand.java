@@ -2,17 +2,23 @@ package io.syncline.cli.command;
 
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
+import io.syncline.core.SynclineException;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
 import io.syncline.storage.drift.ReferenceNeededException;
 import io.syncline.storage.migration.RepairReport;
+import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -25,7 +31,9 @@ import picocli.CommandLine.Option;
       "  syncline sync laptop; syncline repair laptop",
       "  syncline repair laptop --reference other-site/data.db"
     })
-final class RepairCommand extends ReplicaCommand {
+final class RepairCommand extends SiteCommand {
+  @Mixin ReportOption reportOption;
+
   @Option(
       names = "--reference",
       paramLabel = "FILE.db",
@@ -37,6 +45,8 @@ final class RepairCommand extends ReplicaCommand {
       description = "Without a reference: record every row of such a table as a new edit.")
   boolean isUsingLocalRows;
 
+  private boolean isSnapshotDownloaded;
+
   @Override
   void validateArguments() {
     checkUsage(
@@ -44,8 +54,14 @@ final class RepairCommand extends ReplicaCommand {
   }
 
   @Override
-  int runOnReplica(Site site, Replica replica) {
-    RepairReport report = repairReplica(site, replica);
+  int runOnSite(Site site) {
+    RepairReport report =
+        ReplicaCommand.callWithReplica(site, replica -> repairReplica(site, replica));
+    if (isSnapshotDownloaded
+        && !report.tablesWithNewRowids().isEmpty()
+        && !site.getIdentity().role().isDepot()) {
+      sendNewRows(site, report);
+    }
     List<String> lines = new ArrayList<>(report.actions());
     report.problems().forEach(problem -> lines.add("Not repaired: " + problem));
     reportOption.printOutcome(
@@ -53,6 +69,31 @@ final class RepairCommand extends ReplicaCommand {
         new Report().addField("actions", report.actions()).addField("problems", report.problems()),
         lines.isEmpty() ? describeEmptyReport() : String.join("\n", lines));
     return report.problems().isEmpty() ? ExitCode.DONE : ExitCode.FAILED;
+  }
+
+  /** The repair of another site detects an equal key only if its snapshot has this site's row. */
+  private void sendNewRows(Site site, RepairReport report) {
+    String tableNames = String.join(", ", report.tablesWithNewRowids());
+    try (NodeRuntime runtime = new NodeRuntime(getContext());
+        SyncProgressBar progress = new SyncProgressBar(getContext());
+        DeviceNode device = runtime.createDevice(site, progress)) {
+      SyncResult result = Futures.awaitResult(device.syncOnce());
+      report
+          .actions()
+          .add(
+              Text.format(
+                  "synced with %s, to send the new rows of %s", result.depotName(), tableNames));
+      if (result.pullProblem() != null) {
+        printWarning(result.pullProblem());
+      }
+    } catch (SynclineException failure) {
+      report
+          .problems()
+          .add(
+              Text.format(
+                  "the new rows of %s are recorded but can be unsent (%s); sync this site before another site repairs, or rows with equal keys merge",
+                  tableNames, failure.getMessage()));
+    }
   }
 
   private String describeEmptyReport() {
@@ -71,7 +112,9 @@ final class RepairCommand extends ReplicaCommand {
     try {
       return repair.repairReplica(null);
     } catch (ReferenceNeededException e) {
-      Path snapshot = SnapshotCommand.downloadSnapshot(getContext(), site);
+      // A cached snapshot can lack the new rows that the repair of another site has just sent.
+      Path snapshot = SnapshotCommand.downloadSnapshot(getContext(), site, /* isFresh= */ true);
+      isSnapshotDownloaded = true;
       try {
         site.installMigrations(replica); // The download has fetched the control records.
         return repair.repairFromSnapshot(snapshot);

@@ -38,7 +38,8 @@ final class SnapshotCommand extends SiteCommand {
               + Instant.ofEpochMilli(site.getClock().getEpochMillis())
               + "; if that is wrong, correct it and write the snapshot again, or those edits can win conflicts by the error");
     } else {
-      SnapshotFile.exportSnapshot(site, file, () -> downloadSnapshot(getContext(), site));
+      SnapshotFile.exportSnapshot(
+          site, file, () -> downloadSnapshot(getContext(), site, /* isFresh= */ false));
     }
     reportOption.printWrittenFile(getContext(), file);
     return ExitCode.DONE;
@@ -57,13 +58,17 @@ final class SnapshotCommand extends SiteCommand {
   }
 
   /** Stores a depot's refusal of the clock in the replica of {@code site} before it throws it. */
-  static Path downloadSnapshot(ProcessContext context, Site site) {
+  static Path downloadSnapshot(ProcessContext context, Site site, boolean isFresh) {
     ClockStepDetector clockSteps = new ClockStepDetector(site.getClock());
     try (NodeRuntime runtime = new NodeRuntime(context);
         ProgressBar bar = new ProgressBar(context)) {
       return Futures.awaitResult(
           SnapshotFetcher.downloadSnapshot(
-              runtime.getEnvironment(), site, bar::updateSnapshotProgress));
+              runtime.getEnvironment(),
+              site,
+              bar::updateSnapshotProgress,
+              isFresh,
+              /* requiresCorrectClock= */ true));
     } catch (ClockSkewException skew) {
       try (Replica replica = site.openReplica()) {
         if (!clockSteps.hasStepped()) {

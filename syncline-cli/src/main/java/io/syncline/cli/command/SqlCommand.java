@@ -1,6 +1,7 @@
 package io.syncline.cli.command;
 
 import io.syncline.cli.input.TextInput;
+import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.output.RowFormat;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ProcessContext;
@@ -9,6 +10,9 @@ import io.syncline.cli.shell.SqlShell;
 import io.syncline.core.SynclineException;
 import io.syncline.jdbc.SynclineDriver;
 import io.syncline.storage.Replica;
+import io.syncline.sync.bootstrap.SnapshotFetcher;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.io.Reader;
@@ -17,6 +21,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,6 +51,9 @@ final class SqlCommand extends SiteCommand {
   /** Only the replay of an export opens it. */
   private @Nullable Replica replica;
 
+  /** Only the replay of an edit before the site's horizon downloads it. */
+  private @Nullable Path snapshotFile;
+
   @Override
   void validateArguments() {
     checkUsage(sql == null || !sql.matches("-.*"), "Unknown option: '" + sql + "'");
@@ -70,7 +78,8 @@ final class SqlCommand extends SiteCommand {
     try (Connection connection = factory.openConnection()) {
       SqlExecutor executor =
           new SqlExecutor(connection, factory, getContext().standardOutput(), format);
-      executor.enableExportReplay(() -> getReplica(site), this::printWarning);
+      executor.enableExportReplay(
+          () -> getReplica(site), () -> findSnapshot(site), this::printWarning);
       executeInput(site, executor);
       if (executor.rollBackOpenTransaction()) {
         throw new SynclineException("the open transaction was rolled back; end it with COMMIT");
@@ -78,6 +87,9 @@ final class SqlCommand extends SiteCommand {
     } finally {
       if (replica != null) {
         replica.close();
+      }
+      if (snapshotFile != null) {
+        DurableFiles.deleteRecursively(snapshotFile);
       }
     }
     return ExitCode.DONE;
@@ -88,6 +100,28 @@ final class SqlCommand extends SiteCommand {
       replica = site.openReplica();
     }
     return replica;
+  }
+
+  /** A depot downloads none: it could ask its own server, which the script's write lock blocks. */
+  private Optional<Path> findSnapshot(Site site) {
+    if (snapshotFile == null && !site.getIdentity().role().isDepot()) {
+      try (NodeRuntime runtime = new NodeRuntime(getContext());
+          ProgressBar bar = new ProgressBar(getContext())) {
+        snapshotFile =
+            Futures.awaitResult(
+                SnapshotFetcher.downloadSnapshot(
+                    runtime.getEnvironment(),
+                    site,
+                    bar::updateSnapshotProgress,
+                    /* isFresh= */ false,
+                    /* requiresCorrectClock= */ false));
+      } catch (SynclineException failure) {
+        printWarning(
+            "the script has edits from before this site's horizon, and no depot sent the collected timestamps: "
+                + failure.getMessage());
+      }
+    }
+    return Optional.ofNullable(snapshotFile);
   }
 
   private void executeInput(Site site, SqlExecutor executor) throws IOException, SQLException {

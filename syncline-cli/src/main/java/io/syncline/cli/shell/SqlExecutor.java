@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,10 @@ public final class SqlExecutor {
     Connection openConnection() throws SQLException;
   }
 
-  private record ReplayContext(Supplier<Replica> replica, Consumer<String> warningListener) {}
+  private record ReplayContext(
+      Supplier<Replica> replica,
+      Supplier<Optional<Path>> snapshotSource,
+      Consumer<String> warningListener) {}
 
   private static final int ROWS_PER_FLUSH = 1000;
   private static final int MAX_SCRIPT_HEAP_BYTES = 16 << 20;
@@ -59,9 +63,14 @@ public final class SqlExecutor {
   /**
    * Runs the scripts of {@code export} through an {@link ExportReplay} on {@code replica}, which
    * the caller closes. {@code warningListener} gets its warnings once the script has committed.
+   *
+   * @param snapshotSource see {@link ExportReplay#setSnapshotSource}
    */
-  public void enableExportReplay(Supplier<Replica> replica, Consumer<String> warningListener) {
-    replayContext = new ReplayContext(replica, warningListener);
+  public void enableExportReplay(
+      Supplier<Replica> replica,
+      Supplier<Optional<Path>> snapshotSource,
+      Consumer<String> warningListener) {
+    replayContext = new ReplayContext(replica, snapshotSource, warningListener);
   }
 
   /**
@@ -205,6 +214,7 @@ public final class SqlExecutor {
         endReplay(/* isCommitted= */ false);
         replay =
             new ExportReplay(replayContext.replica.get(), sql, connection, this::executeUpdate);
+        replay.setSnapshotSource(replayContext.snapshotSource);
         return;
       }
       boolean canEndTransaction =

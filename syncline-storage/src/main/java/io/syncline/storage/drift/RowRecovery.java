@@ -399,7 +399,11 @@ final class RowRecovery {
           key, "new rows have no value of the NOT NULL column " + String.join(", ", missingNames));
       return false;
     }
-    return tryRecordEdit(RowState.ofInsert(key, Timestamp.ZERO, createCells(values)));
+    boolean isRecorded = tryRecordEdit(RowState.ofInsert(key, Timestamp.ZERO, createCells(values)));
+    if (isRecorded && hasRowidKey) {
+      context.report.tablesWithNewRowids().add(table.getName());
+    }
+    return isRecorded;
   }
 
   /**

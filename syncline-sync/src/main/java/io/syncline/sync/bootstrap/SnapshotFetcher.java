@@ -84,10 +84,31 @@ public final class SnapshotFetcher {
   /** Downloads a snapshot from the first depot that serves one. Callable from any thread. */
   public static CompletableFuture<Path> downloadSnapshot(
       Environment environment, Site site, TransferProgress progress) {
+    return downloadSnapshot(
+        environment, site, progress, /* isFresh= */ false, /* requiresCorrectClock= */ true);
+  }
+
+  /**
+   * Callable from any thread.
+   *
+   * @param isFresh see {@link #setFresh}
+   * @param requiresCorrectClock whether to skip a depot that refuses this site's clock
+   */
+  public static CompletableFuture<Path> downloadSnapshot(
+      Environment environment,
+      Site site,
+      TransferProgress progress,
+      boolean isFresh,
+      boolean requiresCorrectClock) {
     Path target = site.getSnapshotDownloadFile();
     return environment
         .getEventLoop()
-        .startOperation(() -> fetchSnapshot(environment, site.getControlStore(), target, progress));
+        .startOperation(
+            () ->
+                createFetcher(
+                        environment, site.getControlStore(), requiresCorrectClock, target, progress)
+                    .setFresh(isFresh)
+                    .fetchAndClose());
   }
 
   /** Completes with whether a depot answers {@code site}. Callable from any thread. */
@@ -117,16 +138,27 @@ public final class SnapshotFetcher {
   /** Downloads through a control service of its own, from the depots that {@code store} knows. */
   static CompletableFuture<Path> fetchSnapshot(
       Environment environment, ControlStore store, Path target, TransferProgress progress) {
-    ControlService service = new ControlService(environment, store);
+    return createFetcher(environment, store, /* requiresCorrectClock= */ true, target, progress)
+        .fetchAndClose();
+  }
+
+  private static SnapshotFetcher createFetcher(
+      Environment environment,
+      ControlStore store,
+      boolean requiresCorrectClock,
+      Path target,
+      TransferProgress progress) {
     return new SnapshotFetcher(
-            environment,
-            service,
-            store::getServerAddresses,
-            /* requiresCorrectClock= */ true,
-            target,
-            progress)
-        .tryNextDepot()
-        .whenComplete((file, failure) -> service.close());
+        environment,
+        new ControlService(environment, store),
+        store::getServerAddresses,
+        requiresCorrectClock,
+        target,
+        progress);
+  }
+
+  private CompletableFuture<Path> fetchAndClose() {
+    return tryNextDepot().whenComplete((file, failure) -> service.close());
   }
 
   /** Downloads a snapshot of at most {@code maxSchemaVersion} from one of {@code addresses}. */

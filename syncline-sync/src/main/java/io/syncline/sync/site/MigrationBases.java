@@ -94,6 +94,11 @@ public final class MigrationBases {
     }
   }
 
+  /** Returns whether {@link #checkAvailable} succeeds. */
+  public boolean isAvailable(Replica replica, int schemaVersion, int siteId) {
+    return findBase(replica, schemaVersion).filter(file -> wasEnrolled(siteId, file)).isPresent();
+  }
+
   private static boolean wasEnrolled(int siteId, Path baseFile) {
     try (Database base = Database.openReadOnly(baseFile)) {
       return base.queryFirst(
@@ -112,7 +117,7 @@ public final class MigrationBases {
   public <T> Optional<T> tryReadPinnedReplica(
       Replica replica, int schemaVersion, int siteId, Function<Replica, T> reader) {
     List<T> results = new ArrayList<>();
-    if (findBase(replica, schemaVersion).filter(file -> wasEnrolled(siteId, file)).isPresent()) {
+    if (isAvailable(replica, schemaVersion, siteId)) {
       advanceBase(replica, schemaVersion, pinned -> results.add(reader.apply(pinned)));
     }
     return results.stream().findFirst();
