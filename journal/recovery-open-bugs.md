@@ -40,7 +40,6 @@ That a snapshot's damaged value can replace an intact one (rec53) is of the same
 
 | Bug | What a fix needs |
 |---|---|
-| rec8 | The laptop discards the value when it applies the drop, before the revocation, and only headquarters and the author keep late values then. Keeping other authors' values on every site costs a scan of the row clocks in each such migration. A site could do that only after it has lost `log.db` |
 | open14 | The key expression in the stored migration; see [the earlier attempt](bugs/repair52-key-change-blocks-held-row.md) |
 | drift15, also | A transaction can write a table without capture and one with it. The site sends the captured part during the drift, so withholding the missed writes alone does not make it whole |
 | mig60 | Nothing helps in the script's case. The voter has accepted, and headquarters is restored. In one history the voter's answer was lost and `migrate` failed; in the other it arrived, and a laptop has applied the version. The voter and the restored files are the same, and the second history must complete the entry. A further round only moves the doubt to its last message. Asking every site would decide it, but one absent laptop would then stop publications. Nobody else has checked this argument |

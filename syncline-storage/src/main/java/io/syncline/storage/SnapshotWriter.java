@@ -8,6 +8,7 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.conflict.Conflicts;
@@ -124,7 +125,8 @@ final class SnapshotWriter {
     schema.clearSiteState();
     new SyncProblem("", false).storeProblem(copy);
     copy.execute(
-        "DELETE FROM _syncline_meta WHERE name IN ('last_sync_millis', 'last_sync_depot')");
+        "DELETE FROM _syncline_meta WHERE name IN ('last_sync_millis', 'last_sync_depot', ?)",
+        DiscardedWriteStore.LOG_LOSS_CLOCK);
     ActionlessTriggers.clearNames(copy);
     // ANALYZE stores samples of index keys, which outlive their rows.
     copy.queryList(

@@ -16,6 +16,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
+import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +27,14 @@ import java.util.stream.IntStream;
 
 /**
  * Lists the late writes that a migration drops or that its transforms ignore. Headquarters lists
- * those of every author, and any other site its own. Each method needs a write transaction.
+ * those of every author, and any other site its own. A device also lists the dropped values of
+ * other authors that were in a log that it has lost, because no other copy of them may reach
+ * headquarters. Each method needs a write transaction.
  */
 public final class DiscardedWriteStore {
+  /** The metadata entry of {@link #recordLogLoss}. */
+  public static final String LOG_LOSS_CLOCK = "log_loss_clock";
+
   private final Database database;
   private final DroppedValues store;
   private final int siteId;
@@ -39,6 +45,14 @@ public final class DiscardedWriteStore {
     this.store = new DroppedValues(database);
     this.siteId = siteId;
     this.clock = clock;
+  }
+
+  /** Records that the site's log can lack any write that {@code database} has merged so far. */
+  public static void recordLogLoss(Database database) {
+    new Metadata(database)
+        .setValue(
+            LOG_LOSS_CLOCK,
+            new AppliedBatches(database).getMaxClocks().values().stream().reduce(0L, Math::max));
   }
 
   /**
@@ -56,16 +70,18 @@ public final class DiscardedWriteStore {
             .listBatches(0, Integer.MAX_VALUE).stream()
                 .filter(batch -> effects.isLate(siteId, batch.header().maxClock()))
                 .toList();
+    long logLossClock = new Metadata(database).getLong(LOG_LOSS_CLOCK);
     boolean scansClocks =
         siteId == Migration.AUTHOR_SITE_ID
             ? MissedEditStore.hasMergedLateBatch(database, effects)
-            : hasOtherLateBatch(lateBatches, effects);
+            : hasOtherLateBatch(lateBatches, effects)
+                || (logLossClock != 0 && MissedEditStore.hasMergedLateBatch(database, effects));
     for (Table table : previous.getLiveTables()) {
       Table successor = migration.getCatalog().getTable(table.getId());
       if (successor.isDropped()
           || table.getLiveColumns().stream()
               .anyMatch(column -> successor.getColumn(column.id()).isDropped())) {
-        try (TableCheck check = new TableCheck(migration, table, successor)) {
+        try (TableCheck check = new TableCheck(migration, table, successor, logLossClock)) {
           lateBatches.forEach(check::checkBatch);
           if (scansClocks) {
             check.checkClocks();
@@ -149,11 +165,13 @@ public final class DiscardedWriteStore {
     private final Migration migration;
     private final Table table;
     private final Table successor;
+    private final long logLossClock;
     private final SqliteEvaluator evaluator;
     private final IgnoredWrites ignoredWrites;
     private final RowClocks.Cursor clocks;
 
-    TableCheck(Migration migration, Table table, Table successor) {
+    TableCheck(Migration migration, Table table, Table successor, long logLossClock) {
+      this.logLossClock = logLossClock;
       this.migration = migration;
       this.table = table;
       this.successor = successor;
@@ -192,16 +210,17 @@ public final class DiscardedWriteStore {
       List<Cell> droppedCells = new ArrayList<>();
       for (Cell write :
           successor.isDropped() ? DroppedValues.addInsertCell(row).cells() : row.cells()) {
+        boolean isListedAuthor = MissedEditStore.isListedAuthor(siteId, write.timestamp().siteId());
         if (!isLate(migration, write.timestamp())
             || successor.isConsumed(write.columnId())
             || write.value() == null
-            || !MissedEditStore.isListedAuthor(siteId, write.timestamp().siteId())) {
+            || (!isListedAuthor && write.timestamp().clock() > logLossClock)) {
           continue;
         }
         if (successor.isDropped()
             || successor.getLineage().getEndVersion(write.columnId()) == migration.getVersion()) {
           droppedCells.add(write);
-        } else if (merged != null && ignoredWrites.isIgnored(merged, write)) {
+        } else if (isListedAuthor && merged != null && ignoredWrites.isIgnored(merged, write)) {
           storeIgnoredWrite(migration, successor, merged, write);
         }
       }

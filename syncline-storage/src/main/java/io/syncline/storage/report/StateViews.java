@@ -13,6 +13,9 @@ import io.syncline.storage.row.GarbageCollectionHorizon;
 
 /** The {@code syncline_*} views, which give any SQLite client the sync state. Times are UTC. */
 public final class StateViews {
+  /** The metadata entry with the time of the site's last complete round. */
+  public static final String LAST_SYNC_MILLIS = "last_sync_millis";
+
   private static final String VERSION_SQL =
       "(SELECT coalesce(max(version), 0) FROM _syncline_migration WHERE is_applied)";
 

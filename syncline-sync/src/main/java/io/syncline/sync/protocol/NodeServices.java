@@ -9,11 +9,14 @@ import io.syncline.pages.sqlite.LockWait;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.CorrectionWaitStore;
+import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.storage.report.StateViews;
+import io.syncline.storage.sqlite.Metadata;
 import io.syncline.sync.connection.ControlService;
 import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.Environment;
@@ -24,6 +27,7 @@ import io.syncline.sync.wire.TrafficCounters;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** What every session of one node shares: its storage, control records and settings. */
@@ -153,8 +157,39 @@ public final class NodeServices {
             applied ->
                 applied.isEmpty()
                     ? moveSnapshotRanges().thenCompose(unused -> alignLog(skipsApplied))
-                    : log.submitUpdate(
-                        streamLog -> alignStreams(streamLog, applied.get(), skipsApplied)));
+                    : alignToTarget(applied.get(), skipsApplied));
+  }
+
+  /**
+   * A device that has synced and has an empty log records that loss first, because skipping the
+   * applied entries removes the evidence.
+   */
+  private CompletableFuture<Boolean> alignToTarget(AlignmentTarget target, boolean skipsApplied) {
+    boolean recordsLoss = skipsApplied && target.hasSynced && !site.getIdentity().role().isDepot();
+    AtomicBoolean hasLoss = new AtomicBoolean();
+    return log.submitUpdate(
+            streamLog -> {
+              hasLoss.set(
+                  recordsLoss && streamLog.getHeads().isEmpty() && !target.applied.isEmpty());
+              alignStreams(streamLog, target, skipsApplied && !hasLoss.get());
+            })
+        .thenCompose(
+            result ->
+                hasLoss.get()
+                    ? replica
+                        .execute(
+                            opened ->
+                                opened
+                                    .getDatabase()
+                                    .runInTransaction(
+                                        () ->
+                                            DiscardedWriteStore.recordLogLoss(
+                                                opened.getDatabase())))
+                        .thenCompose(
+                            unused ->
+                                log.submitUpdate(
+                                    streamLog -> alignStreams(streamLog, target, skipsApplied)))
+                    : CompletableFuture.completedFuture(result));
   }
 
   /** Runs short migrations while a seal is encoded. A long one follows the push. */
@@ -231,10 +266,15 @@ public final class NodeServices {
                 .getDatabase()
                 .callInSnapshot(
                     () ->
-                        new AlignmentTarget(opened.getAppliedVector(), opened.getSubscription())));
+                        new AlignmentTarget(
+                            opened.getAppliedVector(),
+                            opened.getSubscription(),
+                            new Metadata(opened.getDatabase()).getLong(StateViews.LAST_SYNC_MILLIS)
+                                != 0)));
   }
 
-  private record AlignmentTarget(VersionVector applied, Subscription subscription) {}
+  private record AlignmentTarget(
+      VersionVector applied, Subscription subscription, boolean hasSynced) {}
 
   private CompletableFuture<Boolean> moveSnapshotRanges() {
     return log.submitUpdate(
