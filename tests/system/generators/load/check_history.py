@@ -13,6 +13,7 @@ import sys
 from pathlib import Path
 
 from correction_load import compute_corrected_rows
+from correction_waits import HoldClassifier
 from typed_load import TYPED_TABLES, build_row_id, decode_value, invert_cell, is_typed_row
 
 NOTIFICATION_TIMEOUT_S = 20
@@ -104,7 +105,7 @@ class Checker:
 
     def find_hidden_correction(self, transaction: dict) -> float | None:
         """If a suspension hid the correction of a fast clock, edits move back until the site's next Syncline command
-        or suspension (clock31). Return the first suspension's time, or None if `transaction` is outside that span."""
+        or suspension (open4). Return the first suspension's time, or None if `transaction` is outside that span."""
         time, site = transaction["edit_time"], transaction["site"]
         clock_events = [event for event in self.find_events("clock", site) if event["time"] < time]
         if len(clock_events) < 2:
@@ -201,7 +202,7 @@ class Checker:
                     if other != edit["value"] or not 2**32 <= int(edit["row"].split("/")[1]) < 2**53:
                         is_copy = other != edit["value"] and other[:2] == edit["value"][:2]
                         self.add_violation(
-                            "ASSIGNED_KEY:cap9" if is_copy else "ASSIGNED_KEY",
+                            "ASSIGNED_KEY:open2" if is_copy else "ASSIGNED_KEY",
                             edit["row"],
                             low,
                             f"{edit['row']}: {other}, {edit['value']}",
@@ -385,7 +386,7 @@ class Checker:
                     parent = parents.get(name)
                     if parent and transaction["seen"].get(parent, [0, 0])[1] > ledger.get(parent, [0, 0])[1]:
                         self.add_violation(
-                            "TRANSACTION_ORDER:sync12",
+                            "TRANSACTION_ORDER",
                             (site, name),
                             time,
                             f"{site} shows {name}:{sequence} before {parent}:{transaction['seen'][parent][1]}",
@@ -435,6 +436,7 @@ class Checker:
         reads = {
             site: [record for record in records if record["kind"] == "read"] for site, records in self.histories.items()
         }
+        classifier, final_sites = HoldClassifier(self.events, reads["hq"], self.transactions), self.get_final_sites()
         for event in self.find_events("round"):
             site, depot, result = event["site"], event["depot"], event["result"]
             self.counts[f"round_exit_{event['code']}"] += 1
@@ -483,13 +485,18 @@ class Checker:
             is_pinned = any(read["pin"] for read in reads[site][max(0, start_index - 1) : after_index + 1])
             is_behind = after["version"] < before["version"] or (missing and after["held"])
             if is_behind and not is_pinned and event["code"] == 0:
-                self.add_violation(
-                    "HELD_AFTER_ROUND",
-                    (site, event["time"]),
-                    event["time"],
-                    f"{site}: exit 0 at {depot} with version {after['version']} of {before['version']}, "
-                    f"held={after['held']}, (shown, depot's): {missing}",
-                )
+                final_read = reads[site][-1] if site in final_sites else None
+                if rule := classifier.classify_hold(event, before, after, final_read).value:
+                    self.add_violation(
+                        rule,
+                        (site, event["time"]),
+                        event["time"],
+                        f"{site}: exit 0 at {depot} with version {after['version']} of {before['version']}, "
+                        f"held={after['held']}, held_reasons={after['held_reasons']}, "
+                        f"migration_wait={after['migration_wait']}, (shown, depot's): {missing}",
+                    )
+                else:
+                    self.counts["correction_wait_rounds"] += 1
             if missing and not after["held"] and event["code"] == 0:
                 self.add_violation(
                     "INCOMPLETE_ROUND",
@@ -870,7 +877,7 @@ class Checker:
             self.add_violation(event["rule"], event["time"], event["time"], event["text"])
 
     def mark_hidden_corrections(self) -> None:
-        """Add the suffix `:clock31` to the violations that disappear with `allows_hidden_correction`."""
+        """Add the suffix `:open4` to the violations that disappear with `allows_hidden_correction`."""
         if not self.violations or not any(map(self.find_hidden_correction, self.transactions.values())):
             return
         relaxed_checker = Checker(self.root, allows_hidden_correction=True)
@@ -878,7 +885,7 @@ class Checker:
         violations = relaxed_checker.violations
         for rule, entries in self.violations.items():
             for key in entries.keys() - violations.get(rule, {}).keys():
-                violations[f"{rule}:clock31"][key] = entries[key]
+                violations[f"{rule}:open4"][key] = entries[key]
         self.violations = violations
 
     def check_run(self) -> int:

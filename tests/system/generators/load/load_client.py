@@ -65,6 +65,11 @@ def read_state(connection: sqlite3.Connection, is_full: bool, start_time: float)
         "SELECT schema_version, pinned_version, pending_edit_count, quarantined_edit_count, migration_failure "
         "FROM syncline_status"
     ).fetchone()
+    # The sources of migration_wait and uncorrected_edit_count in `status`, which earlier releases lack.
+    migration_wait, uncorrected_count = connection.execute(
+        f"SELECT min(iif(name LIKE 'correction_wait:o%' AND value > {version}, value, NULL)), "
+        "max(iif(name = 'uncorrected_edit_count', value, 0)) FROM _syncline_meta"
+    ).fetchone()
     ledger = {
         author: [count, maximum]
         for author, count, maximum in connection.execute(
@@ -123,6 +128,8 @@ def read_state(connection: sqlite3.Connection, is_full: bool, start_time: float)
         pending=pending_count,
         held=held_count,
         held_reasons=[reason for reason, in connection.execute("SELECT DISTINCT reason FROM syncline_quarantine")],
+        migration_wait=migration_wait,
+        uncorrected=uncorrected_count,
         ledger=ledger,
         local_sequence=local_sequence,
         has_local_triggers=has_local_triggers,

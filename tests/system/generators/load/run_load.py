@@ -323,6 +323,7 @@ class Site:
 
     def stop_processes(self, signal_number=signal.SIGKILL):
         self.check_process_exit()
+        record_event("stop", site=self.name)
         for process in list(self.commands):
             send_signal(process, signal_number)
             process.wait()
@@ -347,6 +348,7 @@ class Site:
             self.address,
             *(["--retention-days", OPTIONS.retention_days] if OPTIONS.retention_days else []),
         )
+        record_event("server_start", site=self.name)
 
     def open_database(self):
         return contextlib.closing(
@@ -861,6 +863,7 @@ def inject_fault(site, kind, generator):
     elif kind == "pause":
         paused = [process for process in site.commands if process.poll() is None]
         paused += [site.bridge] * site.is_embedded
+        record_event("outage", site=site.name, duration_s=duration_s)
         for process in paused:
             send_signal(process, signal.SIGSTOP)
         if "second_sync" in FAULTS and not site.is_depot:
@@ -871,6 +874,7 @@ def inject_fault(site, kind, generator):
     elif kind == "cut":
         direction, end_time = generator.choice(["in", "out", "both", "both"]), time.monotonic() + duration_s * 2
         site.blocked_in_until, site.blocked_out_until = end_time * (direction != "out"), end_time * (direction != "in")
+        record_event("outage", site=site.name, duration_s=duration_s * 2)
     elif kind == "reset":
         site.reset_count += 1
     elif kind == "kill_client":

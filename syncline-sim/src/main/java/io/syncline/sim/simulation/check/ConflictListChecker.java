@@ -103,10 +103,7 @@ final class ConflictListChecker implements PromiseChecker {
         boolean mayBePurged =
             observation.epochMillis() - Timestamp.toEpochMillis(time.clock())
                 > Conflicts.RETENTION_MILLIS;
-        boolean mayBeMissing =
-            mayBePurged
-                || history.upgradedEditIds().get(edit.id())
-                || hasLeftPartition(history, edit.id());
+        boolean mayBeMissing = mayBePurged || hasLeftPartition(history, edit.id());
         if (!expectation.allowsKind(kind, !isShown) && !(kind == null && mayBeMissing)) {
           throw new ViolationException(
               Text.format(

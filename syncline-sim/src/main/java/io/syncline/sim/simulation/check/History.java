@@ -31,8 +31,6 @@ import java.util.TreeMap;
  *     revocation
  * @param depotHosts the unrevoked depots at the time of the last forged edit
  * @param confidentialEditIds by revoked host, the edits made after every depot knew its revocation
- * @param upgradedEditIds edits whose author merged other sites' edits under the previous release,
- *     which lists no conflicts
  * @param earlierViolations those found before a fault made their evidence permissible
  * @param counters the numbers of edits, rounds and faults by name
  * @param failures unexpected exceptions, and the reason why the fleet did not drain
@@ -53,7 +51,6 @@ public record History(
     BitSet forgedEditIds,
     Set<String> depotHosts,
     Map<String, BitSet> confidentialEditIds,
-    BitSet upgradedEditIds,
     List<VersionGap> versionGaps,
     List<Violation> earlierViolations,
     Map<String, Long> counters,
@@ -76,7 +73,6 @@ public record History(
         new BitSet(),
         new HashSet<>(),
         new HashMap<>(),
-        new BitSet(),
         new ArrayList<>(),
         new ArrayList<>(),
         new TreeMap<>(),

@@ -12,7 +12,6 @@ import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.sim.model.EditTime;
-import io.syncline.sim.model.RowId;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.ItemEdit;
@@ -36,7 +35,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the application's transactions and rounds on a fleet, and records them in a history. */
@@ -187,27 +185,6 @@ public final class HistoryRecorder {
       checkAuthorization();
       confidentialIds.andNot(editIds);
     }
-  }
-
-  /** Exempts from the conflict list the site's edits of rows for which it has merged another's. */
-  public void recordUpgrade(SimulatedSite site) {
-    Observation shown = getRecord(site).lastObservation;
-    if (shown == null) {
-      return;
-    }
-    List<ItemEdit> edits =
-        history.transactions().stream()
-            .flatMap(transaction -> transaction.edits().stream())
-            .filter(edit -> shown.editIds().get(edit.id()))
-            .toList();
-    Set<RowId> mergedRowIds =
-        edits.stream()
-            .filter(edit -> !shown.ownEditIds().get(edit.id()))
-            .map(ItemEdit::rowId)
-            .collect(Collectors.toSet());
-    edits.stream()
-        .filter(edit -> shown.ownEditIds().get(edit.id()) && mergedRowIds.contains(edit.rowId()))
-        .forEach(edit -> history.upgradedEditIds().set(edit.id()));
   }
 
   /** Records that {@code cause} involves a replica at {@code oldVersion}. */

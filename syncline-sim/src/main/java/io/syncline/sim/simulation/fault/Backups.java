@@ -50,9 +50,6 @@ final class Backups {
             hadClockFault,
             context.recorder.observeReplica(site).schemaVersion(),
             context.revokedSiteNames.size());
-    if (site.hasPreviousRelease()) {
-      context.recorder.recordUpgrade(site);
-    }
     if (openSite.isPresent()) {
       try (Site secondProcess = Site.open(site.getDirectory(), site.getApplicationClock())) {
         Backup.createBackup(secondProcess, path);

@@ -109,7 +109,6 @@ final class FaultContext {
   void upgradeSite(SimulatedSite site) {
     if (site.hasPreviousRelease()) {
       recordStep("upgrade " + site);
-      recorder.recordUpgrade(site);
       site.upgradeRelease();
     }
   }
