@@ -159,4 +159,5 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [First version](first-version.md), [figures](figures-0.1.0.md) and [fault results](fault-results-0.1.0.md) of 0.1.0 | What are later releases compared with? |
 | [Review of limits and tests](review-0.4.0.md) | Which proposed limits of 0.4.0 failed, and which tests are weaker? |
 | [Review of the remaining limits](review-remaining-limits.md) | Which narrower limits held, and which fixes leave a part of their bug? |
+| [Exemptions of the checkers](checker-exemptions.md) | What does each checker excuse, and which open bug does that stand for? |
 | [Expected failures](expected-failures.md) | How does every open bug get a test? |

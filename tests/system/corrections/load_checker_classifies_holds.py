@@ -31,7 +31,7 @@ CONFIRMED_READ = build_read(2, dict(l0=1, hq=1))
 STOP = build_event("stop", 90)
 CASES = [
     (HoldKind.CORRECTION_WAIT, {}),
-    (HoldKind.CORRECTION_WAIT, dict(site_read=build_read(2, {}, held_reasons=["correction"]))),
+    (HoldKind.CORRECTION_WAIT, dict(site_read=build_read(2, {}, held_reasons=["correction", "predecessor"]))),
     (HoldKind.CORRECTION_WAIT, dict(depot_read=CONFIRMED_READ, uncorrected_count=1)),
     (HoldKind.CORRECTION_WAIT, dict(depot_read=CONFIRMED_READ, site_read=build_read(1, dict(l0=2), migration_wait=2))),
     (HoldKind.CORRECTION_WAIT, dict(events=[STOP, build_event("server_start", 95)])),
@@ -43,6 +43,7 @@ CASES = [
     (HoldKind.UNEXPLAINED, dict(site_read=build_read(1, {}, held_reasons=["correction"]))),
     (HoldKind.UNEXPLAINED, dict(site_read=build_read(2, {}, held_reasons=["missing_row"]))),
     (HoldKind.UNEXPLAINED, dict(site_read=WAITING_READ | dict(held_reasons=["apply_error"]))),
+    (HoldKind.UNEXPLAINED, dict(site_read=WAITING_READ | dict(held_reasons=["predecessor"]))),
     (HoldKind.UNEXPLAINED, dict(depot_read=CONFIRMED_READ)),
     (HoldKind.UNEXPLAINED, dict(depot_read=CONFIRMED_READ, events=[STOP])),
     (HoldKind.UNEXPLAINED, dict(final_read=WAITING_READ)),

@@ -842,10 +842,11 @@ class Checker:
                 self.check_notifications(site)
         for event in self.find_events("device_revoked"):
             self.check_revocation(event["site"], event["time"])
-        copied_sites = {
-            event["site"][:2]
-            for event in self.find_events("reset") + self.find_events("incarnation")
-            if not event.get("is_power_loss")
+        cloned_sites = {site[:2] for site in self.histories if site[2:3] == "c"}
+        restored_depots = {
+            event["site"]
+            for event in self.find_events("reset")
+            if event["site"][0] != "l" and not event.get("is_power_loss")
         }
         for site, final in final_sites.items():
             rows, visible = results[site]
@@ -869,7 +870,7 @@ class Checker:
             copies = [event for name, event in final_sites.items() if name[:2] == site[:2]]
             conflicts = {key: sum((event[key] for event in copies), []) for key in ("conflicts", "typed_conflicts")}
             self.check_conflicts(site, final | conflicts, rows)
-            if site[:2] not in copied_sites and final["dropped_values"] is not None:
+            if site[:2] not in cloned_sites | restored_depots and final["dropped_values"] is not None:
                 self.check_own_dropped_values(site, final)
                 if site[0] != "l":
                     self.check_dropped_values(site, final)

@@ -55,9 +55,12 @@ class HoldClassifier:
     @staticmethod
     def is_wait_reported(depot_read: dict, site_read: dict) -> bool:
         """Return whether the site attributes its older version and all its held edits to a correction."""
+        reasons = set(site_read["held_reasons"])
+        if len(reasons) > 1:
+            reasons.discard("predecessor")  # The reason of an author's transactions that follow a held one.
         if site_read["migration_wait"]:
-            return set(site_read["held_reasons"]) <= {"correction", "schema_version"}
-        return site_read["version"] >= depot_read["version"] and site_read["held_reasons"] == ["correction"]
+            return reasons <= {"correction", "schema_version"}
+        return site_read["version"] >= depot_read["version"] and reasons == {"correction"}
 
     def has_depot_confirmation(self, depot_read: dict, site_read: dict) -> bool:
         """Return whether the depot shows a transaction that headquarters made after the awaited corrections."""
