@@ -13,10 +13,10 @@ and on generated histories. Rows without a result were only read. "No bug" means
 | | `undetermined` for a replaced write | Kept. Used ten times, all but once in a run with a snapshot load | list31, and the [documented cases](../docs/conflicts.md) |
 | | Left partitions | Kept. No seed used it | list21 |
 | | Rows with a lost or twice restamped edit | Kept. No seed needed it | No bug: the model lacks their times |
-| Simulator, P3 | Rounds that report a pull problem | Kept. No seed used it | late23 |
+| Simulator, P3 | Rounds that report a pull problem | Kept. No seed used it | No bug: such a round reports that it is incomplete |
 | Generated histories | Rows edited before restamping | **Removed.** All 4,413 writes that only this exempted were right | |
 | | Equal timestamps | Kept. 8 of 221 writes that are in no copied row fail without it | seed3, list22 |
-| | Rows in a copied outbox | Kept. 439 of 3,012 writes without a tie fail without it. The model counts one edit once for each copy; the failures were not classified | Unknown |
+| | Rows in a copied outbox | Kept. 439 of 3,012 writes without a tie fail without it. In a sample of 18, the model expected an entry on each copy for a write that several copies have | No bug in the sample; the rest is unknown |
 | Process check | Either answer for a write that was replaced both knowingly and concurrently, or perhaps never sent | Kept | No bug |
 | | Either answer for a restored author | Kept | open16 |
 | Faults | A restored only depot makes no edits; a disk is lost only after its edits have spread | Kept | sync18 |
