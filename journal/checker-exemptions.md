@@ -43,7 +43,7 @@ and on generated histories. Rows without a result were only read. "No bug" means
 | `.ci/run` | Skipped scripts pass; no full disk | Gone: it has `--forbid-skips` and a `full-disk` phase | |
 | `MigrationHistoryTest` | One case needs a property | Kept. It checks an application's own files | No bug |
 | `simulator_seeds_fail.py` | Its seeds shift | Kept. It passes, but may no longer reach its bugs | A gap |
-| Planted bugs | `P1-log-without-fsync` violates P3 and not P1 | Not run again. Two other patches no longer applied, and were updated. CI runs none | A gap |
+| Planted bugs | `P1-log-without-fsync` violates P3 and not P1 | Not run again. Two other patches no longer applied; they were updated, but not yet seen to be caught. CI runs none | A gap |
 
 ## Waits for corrections
 
