@@ -42,6 +42,9 @@ final class ConflictChecker {
   /** Rows that were edited after a collection. No delivery times prove what those edits saw. */
   private final Set<RowId> collectedRowIds = new HashSet<>();
 
+  /** Rows that were edited while their table did not show the effect of restamping yet. */
+  private final Set<RowId> provisionalRowIds = new HashSet<>();
+
   /** Identifies an edit, whose timestamp can change until it is sealed. */
   private static final class TrackedEdit {
     final ModeledSite site;
@@ -60,7 +63,7 @@ final class ConflictChecker {
   }
 
   /** Records the new edits in {@code outbox}. Nothing was merged since they were made. */
-  void recordEdits(ModeledSite site, List<Edit> outbox) {
+  void recordEdits(ModeledSite site, List<Edit> outbox, boolean hadClockError) {
     if (recordedSites.add(site) && clonedSiteIds.contains(site.getReplica().getSiteId())) {
       outbox.forEach(edit -> copiedRowIds.add(edit.rowId()));
     }
@@ -92,6 +95,9 @@ final class ConflictChecker {
       rowEdits.add(rowEdit);
       unsealed.add(tracked);
       received.add(tracked);
+      if (hadClockError) {
+        provisionalRowIds.add(edit.rowId());
+      }
     }
   }
 
@@ -114,7 +120,8 @@ final class ConflictChecker {
 
   /** Call once every site has applied every edit. */
   void checkConflicts(HistoryLog log) {
-    Set<RowId> exemptRowIds = new HashSet<>(copiedRowIds);
+    Set<RowId> exemptRowIds = new HashSet<>(provisionalRowIds);
+    exemptRowIds.addAll(copiedRowIds);
     // A timestamp that two copies of a site have used identifies no edit.
     sealedEdits.keySet().stream().collect(Collectors.groupingBy(Edit::time)).values().stream()
         .filter(edits -> edits.size() > 1)

@@ -472,7 +472,7 @@ final class ModeledSite implements AutoCloseable {
     SeenClocks seenClocks = new SeenClocks(appliedClock, findReceivedClock());
     boolean hadStatements = unsealed.auditStatements(replica, seenClocks);
     if (hadStatements) {
-      conflictChecker.recordEdits(this, unsealed.readEdits(replica, hadClockError));
+      conflictChecker.recordEdits(this, unsealed.readEdits(replica, hadClockError), hadClockError);
     }
     operation.run();
     if (hadStatements) {
