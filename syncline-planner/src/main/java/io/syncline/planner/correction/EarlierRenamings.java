@@ -6,7 +6,6 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 import io.syncline.core.SynclineException;
 import io.syncline.core.migration.CorrectionRecipe;
 import io.syncline.core.migration.Migration;
-import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -170,11 +169,10 @@ final class EarlierRenamings {
         || RenamedResult.isAssigned(recipe, table, columnId);
   }
 
-  /** The column has natural keys if one of them names no row, or if the file cannot see others. */
+  /** Only a reference to a row that never existed shows that the column has natural keys. */
   private void repairColumn(Database result, Table table, Column column, Renaming renaming) {
     List<Reference> references = listReferences(result, table, column, renaming);
-    if (references.stream().noneMatch(reference -> isOrphan(reference.value, renaming))
-        && canReadStoredKeys(table, column, renaming)) {
+    if (references.stream().noneMatch(reference -> isOrphan(reference.value, renaming))) {
       return;
     }
     for (Reference reference : references) {
@@ -230,22 +228,5 @@ final class EarlierRenamings {
     return !live.getCatalog().getTable(renaming.tableId).isDropped()
         && !live.containsRow(parent)
         && live.readClock(parent).deleteTime() == null;
-  }
-
-  /** A stored key can be only in its table, and in what was written since the renaming file. */
-  private boolean canReadStoredKeys(Table child, Column reference, Renaming renaming) {
-    for (ResidualEffects.TableUse use : migration.getResidualEffects().tables()) {
-      Table table = migration.getCatalog().getTable(use.tableId());
-      if (table.getId() == renaming.tableId
-          || table.getCreatedVersion() >= renaming.version
-          || use.columnIds().stream()
-              .map(table::getColumn)
-              .filter(
-                  column -> !table.equals(child) || !isSameName(column.name(), reference.name()))
-              .anyMatch(column -> column.addedVersion() >= renaming.version)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

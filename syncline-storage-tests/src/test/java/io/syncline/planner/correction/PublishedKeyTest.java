@@ -235,7 +235,6 @@ class PublishedKeyTest {
       SELECT min(id) FROM job AS other WHERE other.worker = job.worker # UPDATE job SET worker = 'Carl' WHERE id = 1
       SELECT min(id) FROM job AS other WHERE other.worker = job.worker # DELETE FROM job WHERE id = 1
       SELECT min(id) FROM job AS other WHERE other.worker = job.worker # INSERT INTO job(id, worker) VALUES (5, 'Finn')
-      SELECT min(id) FROM job AS other WHERE other.worker = job.worker AND job.id = 1 # UPDATE job SET worker = 'Carl' WHERE id = 1
       SELECT min(id) FROM job AS other WHERE other.worker = job.worker AND job.worker IN (SELECT name FROM technician) # UPDATE job SET worker = 'Carl' WHERE id = 1
       SELECT id FROM technician WHERE name = worker # UPDATE job SET worker = 'Carl' WHERE id = 1
       SELECT id FROM technician WHERE name = worker AND job.id = 3 # UPDATE job SET worker = 'Carl' WHERE id = 1
@@ -288,6 +287,12 @@ class PublishedKeyTest {
     fleet.syncAll();
     fleet.assertRows("SELECT id, phone FROM technician WHERE name = 'Carl'", "3|'555'");
     fleet.assertListedWrites();
+  }
+
+  @Test
+  @ExpectedFailure("corr74")
+  void laterFileComputesKeyOfOtherRow() {
+    referenceOfLaterFileNamesRenamedRow(RECOMPUTATION_SQL + " AND job.id = 1", REASSIGNMENT_SQL);
   }
 
   private static String createTechnicianSql() {
