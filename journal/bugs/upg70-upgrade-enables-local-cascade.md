@@ -7,7 +7,7 @@
 **Cause.** Sync now runs such actions, as plain SQLite does. The same trigger must therefore cascade on a new site and must not on an upgraded one, so no rule on the schema alone satisfies both.
 
 **Fix.** The conversion of `data.db` records each INSERT and UPDATE trigger that can reach an ON DELETE action (`ActionlessTriggers`). Its firings run none,
-and are listed with the remedy if one would have reached a row. A trigger that inserts into every such child table without a condition is not recorded: 0.4.0 gave it duplicates.
+and are listed with the remedy if one would have reached a row. A trigger that inserts into every such child table without a condition is not recorded: 0.4.0 gave it duplicates. [fix34](fix34-upgrade-deletes-appended-history.md) narrows that to UNIQUE foreign keys.
 
 **Rejected on paper.** Skipping the action of every REPLACE: new triggers would differ from plain SQLite for good. Identifying the trigger by its text: a column's rename changes that, and would silently enable the action.
 

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -263,6 +264,104 @@ class LocalActionShapeTest {
   }
 
   /**
+   * Triggers delete a job's local row, and insert it, its lines and their parts again. Each step
+   * changes several rows, whose order does not affect the result in plain SQLite.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void refillsChildrenThatOtherChangesWrite(int seed) {
+    Random random = new Random(seed * 1_000_003L);
+    String refreshSql =
+        Text.format(
+            """
+            DELETE FROM local_job WHERE id = $job; INSERT INTO local_job SELECT * FROM job WHERE id = $job;
+            INSERT OR %1$s INTO local_line SELECT * FROM line WHERE job_id = $job;
+            INSERT OR %1$s INTO local_part SELECT id, id FROM line WHERE job_id = $job;""",
+            List.of("ABORT", "REPLACE", "IGNORE").get(seed % 3));
+    String oldRefreshSql = refreshSql.replace("$job", "old.job_id");
+    String newRefreshSql = refreshSql.replace("$job", "new.job_id");
+    boolean refreshesOnMove = seed / 3 % 2 == 0;
+    createSchema(
+        Text.format(
+            """
+            CREATE TABLE job(id INTEGER PRIMARY KEY, hours INT);
+            CREATE TABLE line(id INTEGER PRIMARY KEY, job_id INT %1$s, quantity INT);
+            CREATE TABLE local_job(id INTEGER PRIMARY KEY, hours);
+            CREATE TABLE local_line(id %2$s PRIMARY KEY, job_id REFERENCES local_job ON DELETE CASCADE, quantity);
+            CREATE TABLE local_part(id %3$s, line_id INT REFERENCES local_line ON DELETE CASCADE);
+            CREATE TRIGGER local_job_update AFTER UPDATE ON job BEGIN %4$s END;
+            CREATE TRIGGER local_line_insert AFTER INSERT ON line BEGIN %5$s END;
+            CREATE TRIGGER local_line_update AFTER UPDATE ON line BEGIN %6$s END;
+            CREATE TRIGGER local_line_delete AFTER DELETE ON line BEGIN %7$s END""",
+            random.nextBoolean() ? "" : "REFERENCES job",
+            random.nextBoolean() ? "INT" : "INTEGER",
+            random.nextBoolean() ? "" : "UNIQUE",
+            refreshSql.replace("$job", "new.id"),
+            newRefreshSql,
+            refreshesOnMove
+                ? oldRefreshSql + newRefreshSql
+                : "UPDATE local_line SET job_id = new.job_id, quantity = new.quantity WHERE id = old.id;",
+            random.nextBoolean() ? oldRefreshSql : "DELETE FROM local_line WHERE id = old.id;"));
+    String[] queries = {
+      "SELECT * FROM local_job ORDER BY 1",
+      "SELECT * FROM local_line ORDER BY 1",
+      "SELECT * FROM local_part ORDER BY 1"
+    };
+    editAndCompare("INSERT INTO job VALUES (0, 0), (1, 0), (2, 0)");
+    editAndCompare(
+        "INSERT INTO line SELECT value, value % 3, 0 FROM json_each('[0, 1, 2, 3, 4, 5]')",
+        queries);
+    List<String> templates =
+        List.of(
+            "UPDATE job SET hours = hours + 1 WHERE id = $job;",
+            "UPDATE line SET quantity = quantity + 1 WHERE job_id = $job;",
+            "UPDATE line SET job_id = $job WHERE id % 4 = $line % 4;",
+            "DELETE FROM line WHERE job_id = $job AND id <= $line;",
+            "INSERT INTO line VALUES ($new, $job, 0);");
+    for (int step = 0; step < 6; step++) {
+      StringBuilder sql = new StringBuilder();
+      for (int index = 0; index < 4; index++) {
+        sql.append(
+            templates
+                .get(random.nextInt(templates.size()))
+                .replace("$job", String.valueOf(random.nextInt(3)))
+                .replace("$line", String.valueOf(random.nextInt(6)))
+                .replace("$new", String.valueOf(6 + step * 4 + index)));
+      }
+      editAndCompare(sql.toString(), queries);
+    }
+  }
+
+  /** The refresh of the old job must not reset the application's value in the moved line. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO local_line SELECT *, 0 FROM line WHERE job_id = new.id",
+        "REPLACE INTO local_line SELECT *, 0 FROM line WHERE job_id = new.id",
+        "INSERT OR IGNORE INTO local_line SELECT *, 0 FROM line WHERE job_id = new.id",
+        "INSERT INTO local_line VALUES (-new.id, new.id, 0)",
+        "SELECT 0"
+      })
+  void keepsChildThatLeavesRefreshedParent(String refillSql) {
+    createSchema(
+        Text.format(
+            """
+            CREATE TABLE job(id INTEGER PRIMARY KEY, hours INT);
+            CREATE TABLE line(id INTEGER PRIMARY KEY, job_id INT REFERENCES job);
+            CREATE TABLE local_job(id INTEGER PRIMARY KEY);
+            CREATE TABLE local_line(id INTEGER PRIMARY KEY, job_id REFERENCES local_job ON DELETE CASCADE, is_checked);
+            CREATE TRIGGER local_job_insert AFTER INSERT ON job BEGIN INSERT INTO local_job VALUES (new.id); END;
+            CREATE TRIGGER local_job_update AFTER UPDATE ON job BEGIN REPLACE INTO local_job VALUES (new.id); %s; END;
+            CREATE TRIGGER local_line_insert AFTER INSERT ON line BEGIN INSERT INTO local_line VALUES (new.id, new.job_id, 1); END;
+            CREATE TRIGGER local_line_update AFTER UPDATE ON line BEGIN UPDATE local_line SET job_id = new.job_id WHERE id = old.id; END""",
+            refillSql));
+    editAndCompare("INSERT INTO job VALUES (1, 0), (2, 0); INSERT INTO line VALUES (1, 1), (2, 1)");
+    editAndCompare(
+        "UPDATE job SET hours = 1 WHERE id = 2; UPDATE line SET job_id = 2 WHERE id = 1; UPDATE job SET hours = 1 WHERE id = 1",
+        "SELECT * FROM local_line ORDER BY 1");
+  }
+
+  /**
    * The conversion of the file records the triggers. One that inserts the lines again needs the
    * action, and the others must keep the application's value on every path.
    */
@@ -313,6 +412,47 @@ class LocalActionShapeTest {
           .containsExactly("1," + expectedValue);
       assertThat(TriggerFailureLog.listWarnings(laptop)).as(path).hasSize(expectedValue);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "id INTEGER PRIMARY KEY,"})
+  void triggerOfEarlierReleaseKeepsChildrenThatItAppendsTo(String keySql) {
+    createSchema(
+        Text.format(
+            """
+            CREATE TABLE job(id INTEGER PRIMARY KEY, hours INT);
+            CREATE TABLE local_job(id INTEGER PRIMARY KEY);
+            CREATE TABLE local_history(%s job_id REFERENCES local_job ON DELETE CASCADE, hours);
+            CREATE TRIGGER local_update AFTER UPDATE ON job BEGIN
+              REPLACE INTO local_job VALUES (new.id); INSERT INTO local_history(job_id, hours) VALUES (new.id, new.hours);
+            END""",
+            keySql));
+    Database laptop = fleet.laptop.getDatabase();
+    ActionlessTriggers.recordTriggers(laptop);
+    editAndCompare("INSERT INTO job VALUES (1, 0)");
+    editAndCompare("UPDATE job SET hours = 1");
+    fleet.editRows(fleet.headquarters, "UPDATE job SET hours = 2");
+    fleet.syncAll();
+    assertThat(queryRows(laptop, "SELECT hours FROM local_history ORDER BY 1"))
+        .containsExactly("1", "2");
+    assertThat(TriggerFailureLog.listWarnings(laptop)).hasSize(1);
+  }
+
+  /** The trial run meets such duplicates in a refill, but they need no foreign key. */
+  @Test
+  void listsTriggerThatRepeatsStoredKey() {
+    createSchema(
+        """
+        CREATE TABLE job(id INTEGER PRIMARY KEY);
+        CREATE TABLE local_job(id INTEGER PRIMARY KEY, source);
+        INSERT INTO local_job VALUES (1, 'application');
+        CREATE TRIGGER local_insert AFTER INSERT ON job BEGIN INSERT INTO local_job VALUES (new.id, 'first'), (new.id, 'second'); END""");
+    fleet.editRows(fleet.headquarters, "INSERT INTO job VALUES (1)");
+    fleet.syncAll();
+    Database laptop = fleet.laptop.getDatabase();
+    assertThat(queryRows(laptop, "SELECT * FROM job")).containsExactly("1");
+    assertThat(queryRows(laptop, "SELECT source FROM local_job")).containsExactly("'application'");
+    assertThat(TriggerFailureLog.listWarnings(laptop)).hasSize(1);
   }
 
   private static String formatNewJob(int id, long code) {

@@ -231,21 +231,25 @@ public final class ActionTriggers {
         ActionScope.formatEvent(
             index, formatValue(columns, "OLD.%1$s"), Event.CHILD_RETAKES, oldChildSql);
     Map<String, String> callsByEvent = new LinkedHashMap<>();
-    callsByEvent.put("INSERT ON " + parentName, parentTake);
-    callsByEvent.put("DELETE ON " + parentName, parentRelease);
     callsByEvent.put(
-        "UPDATE ON " + parentName,
+        "BEFORE INSERT ON " + childName,
+        ActionScope.formatEvent(
+            index, formatValue(columns, "NEW.%1$s"), Event.CHILD_INSERTION_STARTS, "''"));
+    callsByEvent.put("AFTER INSERT ON " + parentName, parentTake);
+    callsByEvent.put("AFTER DELETE ON " + parentName, parentRelease);
+    callsByEvent.put(
+        "AFTER UPDATE ON " + parentName,
         Text.format(
             "%s, %s WHERE %s",
             parentRelease, parentTake, joinColumns(columns, "OLD.%2$s IS NOT NEW.%2$s", " OR ")));
     callsByEvent.merge(
-        "INSERT ON " + childName, childTake, (first, second) -> first + ", " + second);
+        "AFTER INSERT ON " + childName, childTake, (first, second) -> first + ", " + second);
     if (reference.action().equals("CASCADE")) { // After SET NULL, that DELETE can miss the child.
       callsByEvent.merge(
-          "DELETE ON " + childName, childLeave, (first, second) -> first + ", " + second);
+          "AFTER DELETE ON " + childName, childLeave, (first, second) -> first + ", " + second);
     }
     callsByEvent.put(
-        Text.format("UPDATE OF %s ON %s", joinColumns(columns, "%1$s", ", "), childName),
+        Text.format("AFTER UPDATE OF %s ON %s", joinColumns(columns, "%1$s", ", "), childName),
         Text.format(
             "iif(%s, %s + %s, %s)",
             joinColumns(columns, "OLD.%1$s IS NOT NEW.%1$s", " OR "),
@@ -259,7 +263,7 @@ public final class ActionTriggers {
           names.add(name);
           database.executeScript(
               Text.format(
-                  "CREATE TEMP TRIGGER %s AFTER %s WHEN %s BEGIN SELECT %s; END",
+                  "CREATE TEMP TRIGGER %s %s WHEN %s BEGIN SELECT %s; END",
                   name, event, activeConditionSql, calls));
         });
     return names;

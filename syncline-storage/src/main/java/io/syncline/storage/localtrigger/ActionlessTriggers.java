@@ -8,6 +8,7 @@ import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The names of the INSERT and UPDATE triggers that a site had under release 0.4.0 or earlier, whose
@@ -27,7 +28,7 @@ public final class ActionlessTriggers {
     for (SchemaObject trigger : SchemaObject.readApplicationObjects(database)) {
       if (LocalTriggerSchema.isFiredBySync(trigger)
           && !trigger.hasTriggerEvent("DELETE")
-          && !listRefilledNames(trigger)
+          && !listRefilledNames(database, trigger)
               .containsAll(
                   new LocalConstraints(database, List.of(trigger), () -> {})
                       .listDeleteActionChildren())) {
@@ -36,13 +37,35 @@ public final class ActionlessTriggers {
     }
   }
 
-  /** Returns the tables that would get duplicates if {@code trigger} ran without actions. */
-  private static Set<String> listRefilledNames(SchemaObject trigger) {
+  /** Returns the tables that would get duplicate keys if {@code trigger} ran without actions. */
+  private static Set<String> listRefilledNames(Database database, SchemaObject trigger) {
     SqlStatement statement = trigger.parseSql();
     boolean canSkipStoredRows =
         statement.getTokens().stream()
             .anyMatch(token -> token.matchesAny("IGNORE", "CONFLICT", "EXISTS", "NOT", "EXCEPT"));
-    return canSkipStoredRows ? Set.of() : LocalConstraints.listFilledNames(List.of(trigger));
+    return canSkipStoredRows
+        ? Set.of()
+        : LocalConstraints.listFilledNames(List.of(trigger)).stream()
+            .filter(name -> !canAppendChildren(database, name))
+            .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns whether an ON DELETE action of {@code tableName} can reach several rows of a parent.
+   */
+  private static boolean canAppendChildren(Database database, String tableName) {
+    return database.queryLong(
+            """
+            WITH reference AS (SELECT id, lower("from") AS name FROM pragma_foreign_key_list(?1) WHERE on_delete NOT IN ('NO ACTION', 'RESTRICT')),
+            term AS (
+              SELECT '' AS index_name, lower(name) AS name FROM pragma_table_info(?1) WHERE pk
+              UNION ALL
+              SELECT list.name, lower(info.name) FROM pragma_index_list(?1) AS list, pragma_index_info(list.name) AS info WHERE list."unique" AND NOT list.partial)
+            SELECT 1 FROM reference AS own WHERE NOT EXISTS (
+              SELECT 1 FROM term LEFT JOIN reference ON reference.id = own.id AND reference.name = term.name
+              GROUP BY index_name HAVING count(reference.id) = count(*))""",
+            tableName)
+        != 0;
   }
 
   /** Gives {@code target} the names of {@code source}, whose local objects it takes over. */

@@ -30,13 +30,17 @@ final class ChangeOrder {
   private static final long ID_MASK = (1L << ID_BIT_COUNT) - 1;
   private static final String EDGES = "temp._syncline_change_edge";
 
-  /** Stands for each edge that {@link RowLookups} has found. A cycle loses such an edge first. */
+  /** Stands for each edge that {@link RowLookups} has found. */
   private static final Dependency EVALUATED_LOOKUP =
       Dependency.ofValue(0, List.of(), Predecessor.ANY_CHANGE, Strength.UNREAD_PARENT);
 
   /** Stands for each edge of a {@link ReferenceTrace}, which stores the index -1. */
   private static final Dependency TRACED_TRANSFER =
       Dependency.ofValue(0, List.of(), Predecessor.ANY_CHANGE, Strength.READ_VALUE);
+
+  /** Stands for each edge of {@link ReferenceTrace#forEachRefillEdge}. */
+  private static final Dependency TRACED_REFILL =
+      Dependency.ofValue(0, List.of(), Predecessor.ANY_CHANGE, Strength.REFILLED_CHILD);
 
   /**
    * The changes of a table that add values of {@code columns} (with operation I) or remove them
@@ -102,6 +106,7 @@ final class ChangeOrder {
    * comes first.
    */
   private enum Strength {
+    REFILLED_CHILD,
     UNREAD_PARENT,
     UNREAD_VALUE,
     READ_PARENT,
@@ -194,7 +199,8 @@ final class ChangeOrder {
 
   /**
    * Makes a child that refers to the next parent with a value wait until the previous parent has
-   * released it, and run its action.
+   * released it, and run its action. Makes the refill of a parent wait for the children that leave
+   * it, with the index after that of {@link #addLookupEdges}.
    */
   private void addTracedEdges(ReferenceTrace trace) {
     for (int index = 0; index < tables.size(); index++) {
@@ -212,6 +218,13 @@ final class ChangeOrder {
     trace.forEachEdge(
         (source, target) ->
             database.execute("REPLACE INTO " + EDGES + " VALUES (?, ?, -1)", source, target));
+    trace.forEachRefillEdge(
+        (source, target) ->
+            database.execute(
+                "INSERT OR IGNORE INTO " + EDGES + " VALUES (?, ?, ?)",
+                source,
+                target,
+                dependencies.size() + 1));
   }
 
   /** Kahn's algorithm, which consumes the edges. */
@@ -311,6 +324,9 @@ final class ChangeOrder {
   private Dependency getDependency(int index) {
     if (index < 0) {
       return TRACED_TRANSFER;
+    }
+    if (index > dependencies.size()) {
+      return TRACED_REFILL;
     }
     return index < dependencies.size() ? dependencies.get(index) : EVALUATED_LOOKUP;
   }

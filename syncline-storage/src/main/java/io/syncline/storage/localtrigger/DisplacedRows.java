@@ -67,6 +67,17 @@ final class DisplacedRows {
   void exchangeRows(TriggerFailure failure) {
     TriggerFiring firing = failure.firing();
     database.execute("SELECT " + SET_MOVING_FUNCTION + "(1)");
+    // A firing that writes one value repeatedly has displaced its own rows after the stored one.
+    for (LocalUniqueKey key : keys) {
+      database.execute(
+          Text.format(
+              "UPDATE %1$s AS own SET (%2$s) = (?, ?, ?, ?) WHERE _syncline_error ISNULL AND EXISTS (SELECT 1 FROM %1$s AS other WHERE +other._syncline_error ISNULL AND other._syncline_id < own._syncline_id AND %3$s)",
+              storeName, FAILURE_COLUMNS, key.formatMatch("other", "own")),
+          firing.triggerName(),
+          firing.tableName(),
+          firing.rowKey(),
+          failure.error());
+    }
     for (LocalUniqueKey key : keys) {
       List<String> statements =
           formatDisplacement(
