@@ -59,6 +59,10 @@ final class ActionScope {
         });
     SqlPredicates.defineFunction(
         database,
+        "_syncline_has_departure",
+        arguments -> requireNonNull(trace).hasDeparture(arguments.getInt(0)));
+    SqlPredicates.defineFunction(
+        database,
         "_syncline_is_leaving",
         arguments -> {
           TriggerFiring firing = firingSupplier.get();
@@ -99,9 +103,11 @@ final class ActionScope {
         "_syncline_trace_reference(%d, %s, '%s', %s)", referenceIndex, valueSql, event, childSql);
   }
 
-  /** Returns a call of {@link ReferenceTrace#isChildLeaving}. */
+  /** Returns a call of {@link ReferenceTrace#isChildLeaving}. SQLite runs the subquery once. */
   static String formatLeavingTest(int referenceIndex, String valueSql, String childSql) {
-    return Text.format("_syncline_is_leaving(%d, %s, %s)", referenceIndex, valueSql, childSql);
+    return Text.format(
+        "iif((SELECT _syncline_has_departure(%1$d)), _syncline_is_leaving(%1$d, %2$s, %3$s), 0)",
+        referenceIndex, valueSql, childSql);
   }
 
   /** Runs {@code work} in {@code workMode}. Only TRACING and RESTRICTED need {@code workTrace}. */

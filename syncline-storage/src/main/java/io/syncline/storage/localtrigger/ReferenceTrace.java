@@ -1,6 +1,8 @@
 package io.syncline.storage.localtrigger;
 
 import io.syncline.pages.sqlite.Database;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ final class ReferenceTrace implements AutoCloseable {
         AND (kind = 'CHILD_LEAVES' OR EXISTS (SELECT 1 FROM transfer WHERE reference = ?1 AND value = ?2 AND has_other_holder))""";
 
   private final Database database = Database.createInMemory();
+  private final Map<Integer, Boolean> hasDepartureByReference = new HashMap<>();
   private @Nullable Action lastAction;
   private boolean isLastActionRestricted;
 
@@ -95,6 +98,13 @@ final class ReferenceTrace implements AutoCloseable {
                 firing.rowKey(),
                 child)
             != 0;
+  }
+
+  /** Returns false if {@link #isChildLeaving} is false for every child of the reference. */
+  boolean hasDeparture(int referenceIndex) {
+    return hasDepartureByReference.computeIfAbsent(
+        referenceIndex,
+        index -> database.queryLong("SELECT 1 FROM departure WHERE reference = ?", index) != 0);
   }
 
   private boolean isRestricted(Action action) {
