@@ -11,4 +11,4 @@
 **Cost.** The earlier migrations of a pinned site wait too. A site can still stop between two versions if a later migration fails or has not arrived, as in 0.4.0,
 or if headquarters stops after correcting one file and before the next file has used that correction.
 
-**Tests.** `tests/system/driver/failed_upgrade_blocks_previous_application.py`, `UncorrectedEditHistoryTest`.
+**Tests.** `tests/system/driver/failed_upgrade_blocks_previous_application.py`, `UncorrectedEditHistoryTest`. The missing migration is an expected failure in `WritePauseTest`.

@@ -36,7 +36,9 @@ class WritePauseTest {
   private static final String SCHEMA =
       """
       CREATE TABLE customer(id INTEGER PRIMARY KEY, region TEXT); INSERT INTO customer VALUES (1, 'north');
+      CREATE TABLE visit(id INTEGER PRIMARY KEY, customer_id INT);
       CREATE TABLE job(id INTEGER PRIMARY KEY, customer_id INT)""";
+  private static final String INSERT_VISIT_SQL = "INSERT INTO visit(id, customer_id) VALUES (?, 1)";
   private static final String BACKFILL_SQL =
       "ALTER TABLE job ADD region{version} TEXT; UPDATE job SET region{version} = (SELECT region FROM customer WHERE id = customer_id); CREATE INDEX job_{version} ON job(customer_id, id)";
 
@@ -174,10 +176,78 @@ class WritePauseTest {
       pullAndUpdatePause(fleet, laptop);
       assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.RESTARTED);
       assertThat(laptop.getSchema().hasLongMigration()).isTrue();
-      fleet.advanceTime(Duration.ofMinutes(9));
-      trySave(fleet, laptop);
-      assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.RESTARTED);
+      restartWaitEachMinute(fleet, laptop, 9);
       assertThat(confirmAndSave(fleet, laptop, Duration.ofMinutes(1))).isEqualTo(State.PAUSED);
+    }
+  }
+
+  /** Each gap counts as two minutes, so a site that syncs only once an hour also migrates. */
+  @Test
+  void offlineHourDoesNotEndDelayOfLongMigration() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.PAGE)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      trySave(fleet, laptop);
+      pullAndUpdatePause(fleet, laptop);
+      for (int hour = 0; hour < 5; hour++) {
+        assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.RESTARTED);
+        fleet.advanceTime(Duration.ofHours(1));
+        trySave(fleet, laptop);
+      }
+
+      assertThat(confirmAndSave(fleet, laptop, Duration.ZERO)).isEqualTo(State.PAUSED);
+    }
+  }
+
+  @Test
+  void pinnedSitePausesWhileEarlierVersionAwaitsOtherSite() {
+    try (CorrectionFleet fleet = createPinnedFleet()) {
+      Replica laptop = fleet.getReplicas().get(1);
+      Replica other = fleet.getReplicas().get(2);
+      saveSql = INSERT_VISIT_SQL;
+      trySave(fleet, laptop);
+      for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+        pushEdits(fleet, laptop);
+        correctEdits(fleet);
+        fleet.editRows(other, "INSERT INTO job(customer_id) VALUES (1)");
+        pushEdits(fleet, other);
+        trySave(fleet, laptop);
+        fleet.pullBatches(laptop, batch -> true);
+        pullAndUpdatePause(fleet, laptop);
+      }
+
+      assertThat(laptop.getSchema().getVersion()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void pinnedSitePausesWhileItsWaitAlternatesBetweenVersions() {
+    try (CorrectionFleet fleet = createPinnedFleet()) {
+      Replica laptop = fleet.getReplicas().get(1);
+      String insertJobSql = saveSql;
+      trySave(fleet, laptop);
+      pullAndUpdatePause(fleet, laptop);
+      for (int round = 0; round < MAX_ROUND_COUNT && laptop.getSchema().getVersion() < 3; round++) {
+        saveSql = round % 2 == 0 ? INSERT_VISIT_SQL : insertJobSql;
+        pushEdits(fleet, laptop);
+        correctEdits(fleet);
+        trySave(fleet, laptop);
+        pullAndUpdatePause(fleet, laptop);
+      }
+
+      assertThat(laptop.getSchema().getVersion()).isEqualTo(3);
+    }
+  }
+
+  /** The applications of versions 1 and 3 do not open version 2. */
+  @Test
+  @ExpectedFailure("jdbc81")
+  void pinnedSiteKeepsItsVersionWhileLaterMigrationIsMissing() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.SQL)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      laptop.getSchema().setPin(3);
+      pullAndUpdatePause(fleet, laptop);
+
+      assertThat(laptop.getSchema().getVersion()).isOne();
     }
   }
 
@@ -189,9 +259,8 @@ class WritePauseTest {
       trySave(fleet, laptop);
       pullAndUpdatePause(fleet, laptop);
       confirmAndSave(fleet, laptop, Duration.ZERO);
-      fleet.advanceTime(Duration.ofMinutes(10));
-      trySave(fleet, laptop);
-      confirmAndSave(fleet, laptop, Duration.ZERO);
+      restartWaitEachMinute(fleet, laptop, 9);
+      confirmAndSave(fleet, laptop, Duration.ofMinutes(1));
 
       assertThat(laptop.getSchema().hasLongMigration())
           .as("the page writer builds the copies")
@@ -219,6 +288,20 @@ class WritePauseTest {
     fleet.setAwaitsCorrections(true);
     fleet.publishMigration(BACKFILL_SQL.replace("{version}", "2"));
     return fleet;
+  }
+
+  /** Version 2 uses {@code job}, version 3 uses {@code visit}, and the first laptop has pin 3. */
+  private CorrectionFleet createPinnedFleet() {
+    CorrectionFleet fleet = createFleet(WriterMode.SQL);
+    fleet.publishMigration(BACKFILL_SQL.replace("{version}", "3").replace("job", "visit"));
+    fleet.getReplicas().get(1).getSchema().setPin(3);
+    return fleet;
+  }
+
+  private void restartWaitEachMinute(CorrectionFleet fleet, Replica laptop, int minuteCount) {
+    for (int minute = 0; minute < minuteCount; minute++) {
+      assertThat(confirmAndSave(fleet, laptop, Duration.ofMinutes(1))).isEqualTo(State.RESTARTED);
+    }
   }
 
   /** Saves a row while the confirmation of the earlier ones is in transit for {@code delay}. */

@@ -10,7 +10,11 @@ public final class CorrectionWaitStore {
   private static final String OWN_NAME = "correction_wait:own";
   private static final String OTHER_NAME = "correction_wait:other";
 
-  private static final String RESTART_NAME = "correction_wait:first_restart";
+  private static final String LAST_RESTART_NAME = "correction_wait:last_restart";
+  private static final String RESTART_DURATION_NAME = "correction_wait:restart_duration";
+
+  /** Limits the write transactions of {@link #recordRestart}. */
+  private static final long RESTART_STORE_INTERVAL_MILLIS = 10_000;
 
   private final Database database;
 
@@ -57,19 +61,32 @@ public final class CorrectionWaitStore {
     }
   }
 
-  /** Returns the {@code nowMillis} of the first call since the site's last migration. */
-  public long recordFirstRestart(long nowMillis) {
+  /**
+   * Returns the milliseconds since the first call after the site's last migration. A gap between
+   * two calls, as while the site is offline, counts as at most {@code maxGapMillis}.
+   */
+  public long recordRestart(long nowMillis, long maxGapMillis) {
     Metadata metadata = new Metadata(database);
-    if (metadata.getLong(RESTART_NAME) == 0) {
-      database.runInTransaction(() -> metadata.setValue(RESTART_NAME, nowMillis));
+    long lastMillis = metadata.getLong(LAST_RESTART_NAME);
+    long gapMillis = lastMillis == 0 ? 0 : Math.min(maxGapMillis, Math.abs(nowMillis - lastMillis));
+    long durationMillis = metadata.getLong(RESTART_DURATION_NAME) + gapMillis;
+    if (lastMillis == 0 || gapMillis >= RESTART_STORE_INTERVAL_MILLIS) {
+      database.runInTransaction(
+          () -> {
+            metadata.setValue(LAST_RESTART_NAME, nowMillis);
+            metadata.setValue(RESTART_DURATION_NAME, durationMillis);
+          });
     }
-    return metadata.getLong(RESTART_NAME);
+    return durationMillis;
   }
 
   /** Call it in the transaction of each migration. */
   public void recordMigration() {
     clearWait();
-    database.execute("DELETE FROM _syncline_meta WHERE name = ?", RESTART_NAME);
+    database.execute(
+        "DELETE FROM _syncline_meta WHERE name IN (?, ?)",
+        LAST_RESTART_NAME,
+        RESTART_DURATION_NAME);
   }
 
   public void clearWait() {

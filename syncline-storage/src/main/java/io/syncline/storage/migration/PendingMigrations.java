@@ -303,17 +303,22 @@ public final class PendingMigrations {
   /**
    * Returns, and records, whether {@code migration} must await corrections. A pinned site also
    * awaits those of the later migrations up to its pin, because its applications may open neither
-   * version between.
+   * version between. A wait for the site's own edits takes precedence, since it can need a pause.
    */
   private boolean recordCorrectionWait(Migration migration) {
     if (!awaitsCorrections || migration.getVersion() != schema.getVersion() + 1) {
       return false;
     }
-    Optional<CorrectionWaitStore.Wait> wait =
+    List<CorrectionWaitStore.Wait> waits =
         streamPendingMigrations(
                 schema.getPin().isPresent() ? getTargetVersion() : migration.getVersion())
             .flatMap(pending -> getCorrectionWait(pending).findWait().stream())
-            .findFirst();
+            .toList();
+    Optional<CorrectionWaitStore.Wait> wait =
+        waits.stream()
+            .filter(CorrectionWaitStore.Wait::awaitsOwnEdits)
+            .findFirst()
+            .or(() -> waits.stream().findFirst());
     new CorrectionWaitStore(database).storeWait(wait);
     return wait.isPresent();
   }

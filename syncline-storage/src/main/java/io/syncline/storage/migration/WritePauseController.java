@@ -5,6 +5,8 @@ import io.syncline.pages.wal.WritePause;
 import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.CorrectionWaitStore.Wait;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,11 +45,11 @@ public final class WritePauseController {
   private final ReplicaSchema schema;
   private final WritePause pause;
 
-  /** The version whose wait the other fields describe; 0 if the site does not wait. */
-  private int version;
-
-  /** The site's confirmed clock at the start of the wait or during the last pause. */
-  private long baselineClock;
+  /**
+   * The site's confirmed clock at the start of the wait or during the last pause, per version. The
+   * wait of a pinned site can alternate between versions.
+   */
+  private final Map<Integer, Long> baselineClocks = new HashMap<>();
 
   private long retryUptimeMillis;
 
@@ -86,20 +88,27 @@ public final class WritePauseController {
       period = null;
     }
     if (wait.isEmpty()) {
-      version = 0;
+      baselineClocks.clear();
       return State.NOT_WAITING;
     }
+    int version = wait.get().version();
     long confirmedClock =
         new CorrectionConfirmations(schema.getDatabase())
-            .getConfirmedClock(wait.get().version(), schema.getSiteId());
-    if (wait.get().version() != version || pause.isActive()) {
-      version = wait.get().version();
-      baselineClock = confirmedClock;
-      return pause.isActive() ? State.PAUSED : State.WAITING;
-    } else if (!wait.get().awaitsOwnEdits() || confirmedClock <= baselineClock) {
+            .getConfirmedClock(version, schema.getSiteId());
+    if (pause.isActive()) {
+      resetBaselineClocks(version, confirmedClock);
+      return State.PAUSED;
+    }
+    long baselineClock = baselineClocks.computeIfAbsent(version, unused -> confirmedClock);
+    if (!wait.get().awaitsOwnEdits() || confirmedClock <= baselineClock) {
       return State.WAITING;
     }
-    return canStart && tryStartPause(confirmedClock) ? State.PAUSED : State.RESTARTED;
+    return canStart && tryStartPause(version, confirmedClock) ? State.PAUSED : State.RESTARTED;
+  }
+
+  private void resetBaselineClocks(int version, long confirmedClock) {
+    baselineClocks.clear();
+    baselineClocks.put(version, confirmedClock);
   }
 
   public void stopPause() {
@@ -121,15 +130,13 @@ public final class WritePauseController {
    * Returns whether a pause would put a long migration under the lock before its delay has passed.
    */
   private boolean delaysLongMigration() {
-    long nowMillis = schema.getClock().getEpochMillis();
     return schema.hasLongMigration()
-        && Math.abs(
-                nowMillis
-                    - new CorrectionWaitStore(schema.getDatabase()).recordFirstRestart(nowMillis))
+        && new CorrectionWaitStore(schema.getDatabase())
+                .recordRestart(schema.getClock().getEpochMillis(), MAX_TIMEOUT_MILLIS)
             < LONG_MIGRATION_DELAY_MILLIS;
   }
 
-  private boolean tryStartPause(long confirmedClock) {
+  private boolean tryStartPause(int version, long confirmedClock) {
     long latencyMillis =
         Math.max(0, schema.getClock().getEpochMillis() - Timestamp.toEpochMillis(confirmedClock));
     long uptimeMillis = schema.getClock().getUptime().millis();
@@ -140,7 +147,7 @@ public final class WritePauseController {
     }
     long timeoutMillis =
         Math.min(MAX_TIMEOUT_MILLIS, MIN_TIMEOUT_MILLIS + TIMEOUT_LATENCY_FACTOR * latencyMillis);
-    baselineClock = confirmedClock;
+    resetBaselineClocks(version, confirmedClock);
     period = new Period(version, uptimeMillis, timeoutMillis);
     LOGGER.info(
         "pausing writes until the migration to version={}, for at most timeoutMillis={}",
