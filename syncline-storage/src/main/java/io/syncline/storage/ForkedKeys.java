@@ -36,6 +36,8 @@ final class ForkedKeys {
   private final long commonClock;
   private final CurrentRows abandonedRows;
   private final CurrentRows keptRows;
+  private final DuplicateValues abandonedDuplicates;
+  private final DuplicateValues keptDuplicates;
 
   /** By abandoned table id, for the tables that a migration after the fork can have filled. */
   private final Map<Integer, Table> filledTables = new TreeMap<>();
@@ -47,6 +49,8 @@ final class ForkedKeys {
 
   ForkedKeys(Replica abandoned, Replica kept) {
     this.abandoned = abandoned;
+    abandonedDuplicates = new DuplicateValues(abandoned.getDatabase());
+    keptDuplicates = new DuplicateValues(kept.getDatabase());
     keptCatalog = kept.getSchema().getCatalog();
     commonVersion = findCommonVersion(abandoned, kept);
     commonClock = findLastMigrationClock(abandoned, commonVersion);
@@ -213,24 +217,34 @@ final class ForkedKeys {
     return time != null && Migration.isReservedSiteId(time.siteId()) && time.clock() > afterClock;
   }
 
-  /** Returns false if users have edited every value, unless the rows consist of their keys. */
-  private static boolean hasEqualValues(
-      Table table, RowState row, Table keptTable, RowState keptRow) {
-    boolean hasEqualValue = table.getCellColumns().isEmpty();
+  /** If users have edited a value, the others must also tell the row from the rest of its table. */
+  private boolean hasEqualValues(Table table, RowState row, Table keptTable, RowState keptRow) {
+    List<String> names = new ArrayList<>();
+    List<Value> values = new ArrayList<>();
+    boolean hasEditedValue = false;
     for (Column column : table.getCellColumns()) {
       Cell cell = row.findCell(column.id());
       Cell keptCell =
           findLiveColumn(keptTable, column.name())
               .map(kept -> keptRow.findCell(kept.id()))
               .orElse(null);
-      if (cell != null && keptCell != null && !isEdited(cell) && !isEdited(keptCell)) {
-        if (!Objects.equals(cell.value(), keptCell.value())) {
-          return false;
-        }
-        hasEqualValue = true;
+      if (cell == null || keptCell == null) {
+        continue;
+      } else if (isEdited(cell) || isEdited(keptCell)) {
+        hasEditedValue = true;
+      } else if (Objects.equals(cell.value(), keptCell.value())) {
+        names.add(column.name());
+        values.add(cell.requireValue());
+      } else {
+        return false;
       }
     }
-    return hasEqualValue;
+    if (names.isEmpty()) {
+      return table.getCellColumns().isEmpty();
+    }
+    return !hasEditedValue
+        || !(abandonedDuplicates.mayBeDuplicate(table, names, values)
+            || keptDuplicates.mayBeDuplicate(keptTable, names, values));
   }
 
   private static boolean isEdited(Cell cell) {
