@@ -53,6 +53,9 @@ depot's clock check, so a backup with unsent edits needs a further mechanism. Th
 A laptop that has only ever held `north` deletes a row, which headquarters has moved to `south`. Headquarters then either updates or deletes it there. The manual lists the laptop's
 DELETE in the first history and not in the second. A laptop that could tell them apart would learn whether `south` has a row with a given key, and it may learn only that an author wrote there, and when.
 
+An independent, model-run review accepted neither of the last two as a proof of its bug. The first covers only a restore into a new directory.
+The second assumes a secret that no promise keeps: the move already reveals the key.
+
 ## No proof
 
 | Bug | What is known | What a fix needs |

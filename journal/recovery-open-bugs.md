@@ -56,3 +56,5 @@ That a snapshot's damaged value can replace an intact one (rec53) is of the same
 | `restore` over a file with a damaged outbox keeps only the whole earlier transactions | The only copy of the others is destroyed, as with a lost disk. The warning names the loss, and `replaced-N` has the tables |
 | A pinned device shows a revoked depot's rows while headquarters is unreachable | No other site has its version's rows. `sync` exits with 1 and says so |
 | Headquarters' unsent edits stay in `replaced-N` if their version is published again with other effects | Applying them would write to the wrong columns. `sync` and `status` warn until they are exported |
+
+An independent, model-run review found no proof in the argument for mig60: a commit round that can end as "in doubt" is safe in both histories.

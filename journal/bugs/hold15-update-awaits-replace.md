@@ -14,9 +14,9 @@ If the author has collected the DELETE, the announced cut decides.
 
 **What remains.**
 
-- Below level 5 the two histories have equal batches, so the UPDATE waits until the INSERT has arrived, which splits no transaction. If that INSERT is held, it does not await the DELETE.
+- Below level 5 the two histories have equal batches, so the UPDATE waits, which splits no transaction.
 - A pinned site that holds a DELETE and a new INSERT of the key holds the UPDATE too. The row is absent, as the merge rules define it.
 - A DELETE that the author had not seen can arrive after the UPDATE, and hide the row until the REPLACE arrives. Each state is one that a serial order of the three transactions gives.
-- An UPDATE whose INSERT is collected names nothing; see [hold17](hold17-update-on-earlier-row.md).
+- An UPDATE whose INSERT is collected names nothing, and is applied to an earlier row without a check. A receiver that is over ten days behind can meet that.
 
 **Tests.** `BatchSchedulerTest.appliesUpdateOfARowWhoseReplaceIsInTransit` and `holdsUpdateOfAReinsertedRowWhoseDeleteIsInTransit`.

@@ -7,10 +7,8 @@
 
 **Cause.** `findConcurrentMove` sees only the source partition.
 
-**Fix (part).** `MovedRows` follows the row through the partitions that the site holds, after each merge and seal, and removes the entry once the row is deleted.
+**A fix failed.** It followed the row through the partitions that the site holds, and removed the entry once the row was deleted. An independent, model-run test
+then saw a true entry vanish when a second move raced that DELETE. A hidden loss is worse than a needless entry, so it was undone. It also did not help
+a laptop that [lacks the new partition](../hold-proofs.md#a-moved-row-that-is-deleted-later-list33).
 
-**Still open.** A laptop that lacks the new partition; [it cannot know](../hold-proofs.md#a-moved-row-that-is-deleted-later-list33). Entries beyond 1,000 in a table are not followed either.
-
-**Cost.** One clock lookup for each such entry in each merge and seal, for up to 30 days. Not measured.
-
-**Tests.** `PartitionSchemaTest.listsDeleteOnlyWhileTheMovedRowExists`. The open part: `partitions/delete_of_deleted_moved_row_is_listed.py`.
+**Tests.** `partitions/delete_of_deleted_moved_row_is_listed.py`, an expected failure. `partitions/concurrent_delete_hides_second_move.py` guards the regression.

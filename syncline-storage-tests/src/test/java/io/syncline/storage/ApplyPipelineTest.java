@@ -9,12 +9,10 @@ import io.syncline.core.batch.Chunk;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
-import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.merge.WriterMode;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -49,9 +47,6 @@ class ApplyPipelineTest {
   @CsvSource({"SQL, false", "SQL, true", "PAGE, false", "PAGE, true"})
   void decodesEachBatchOnce(WriterMode mode, boolean isReplay) {
     reader.setWriterMode(mode);
-    // Until its first round, a site must assume that authors have collected recent row clocks.
-    new DeliveryTimes(reader.getDatabase())
-        .recordContact(fleet.getEpochMillis(), Duration.ofDays(10).toMillis());
     Replica updater = fleet.joinFrom(author);
     fleet.publishMigration("ALTER TABLE job ADD note TEXT");
     (isReplay ? List.of(author, updater) : List.of(author, updater, reader))

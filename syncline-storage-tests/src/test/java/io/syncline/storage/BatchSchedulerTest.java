@@ -18,7 +18,6 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
-import io.syncline.core.time.Clock;
 import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
@@ -26,7 +25,6 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.Quarantine;
-import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
@@ -81,8 +79,7 @@ class BatchSchedulerTest {
   private final List<Transaction> transactions = new ArrayList<>();
 
   /** {@code seenInsertIds} has, by updated key, the transaction that inserted the author's row. */
-  private record Transaction(
-      int deletedKey, Map<Integer, Integer> seenInsertIds, Set<Integer> seenIds) {}
+  private record Transaction(int deletedKey, Map<Integer, Integer> seenInsertIds) {}
 
   @BeforeEach
   void createFleet() {
@@ -112,36 +109,6 @@ class BatchSchedulerTest {
   @Tag("full")
   void showsWholeTransactionsInManyGeneratedHistories(int seed) {
     runHistory(seed);
-  }
-
-  /** Each step reinserts or updates one of two keys, and every update follows a collection. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
-  void showsNoUpdateOnAnEarlierRowInGeneratedHistory(int seed) {
-    Random random = new Random(seed);
-    int[] allStreams = IntStream.range(0, STREAM_COUNT).toArray();
-    Replica reader = fleet.joinFrom(source);
-    reader.setWriterMode(seed % 2 == 0 ? WriterMode.PAGE : WriterMode.SQL);
-    for (int step = 0; step < 30; step++) {
-      int key = random.nextInt(2);
-      switch (random.nextInt(3)) {
-        case 0 -> {
-          deleteJob(headquarters, key, random.nextInt(2));
-          insertJob(headquarters, key, random.nextInt(2));
-        }
-        case 1 -> {
-          // A site with an unacknowledged edit collects no later clock.
-          Replica updater = fleet.joinFrom(source);
-          FeatureLevelStore.writeLevel(updater.getDatabase(), FeatureLevel.LEVEL_5);
-          collectClocks(updater);
-          updateJobs(updater, "id = " + key, 2);
-          pullStreams(reader, 2);
-        }
-        default -> pullStreams(reader, random.nextBoolean() ? allStreams : new int[] {key});
-      }
-    }
-    pullStreams(reader, allStreams);
-    assertConverged(reader);
   }
 
   static IntStream listSeeds() {
@@ -236,12 +203,6 @@ class BatchSchedulerTest {
     }
     assertThat(readLedger(reader)).containsExactly(1);
     assertThat(readInsertIds(reader, "state = 'done'")).isEqualTo(Map.of(1, 2));
-  }
-
-  @Test
-  @ExpectedFailure("hold17")
-  void holdsUpdateOfAHeldReinsertBelowFeatureLevel5() {
-    holdsUpdateOfAReinsertedRowWhoseDeleteIsInTransit(WriterMode.SQL, true, FeatureLevel.LEVEL_4);
   }
 
   private Batch updateAsNewSite(Replica origin, FeatureLevel level) {
@@ -505,21 +466,11 @@ class BatchSchedulerTest {
   }
 
   @Test
-  void holdsUpdateOfAReinsertedRowWhoseClockIsCollected() {
-    updateReinsertedRow(FeatureLevel.LEVEL_4);
-  }
-
-  @Test
   @ExpectedFailure("hold17")
-  void holdsUpdateOfAReinsertedRowBelowFeatureLevel4() {
-    updateReinsertedRow(FeatureLevel.LEVEL_3);
-  }
-
-  private void updateReinsertedRow(FeatureLevel level) {
+  void holdsUpdateOfAReinsertedRowWhoseClockIsCollected() {
     insertJob(headquarters, 1, 0);
     Replica reader = fleet.joinFrom(source);
     Replica updater = fleet.joinFrom(source);
-    FeatureLevelStore.writeLevel(updater.getDatabase(), level);
     deleteJob(headquarters, 1, 0);
     insertJob(headquarters, 1, 0);
     pullStreams(updater, 0);
@@ -529,56 +480,6 @@ class BatchSchedulerTest {
     pullStreams(reader, 1);
 
     assertThat(readLedger(reader)).containsExactly(0);
-    pullStreams(reader, 0);
-    assertConverged(reader);
-  }
-
-  @Test
-  void holdsUpdateWhileTheCollectedReinsertIsHeld() {
-    insertJob(headquarters, 1, 0);
-    Replica reader = fleet.joinFrom(source);
-    Replica updater = fleet.joinFrom(source);
-    deleteJob(headquarters, 1, 0);
-    insertJob(headquarters, 1, 0);
-    pullStreams(updater, 0);
-    collectClocks(updater);
-    updateJobs(updater, "TRUE", 1);
-    List<Batch> batches = streams.get(0);
-    reader
-        .getDatabase()
-        .runInTransaction(
-            () ->
-                batches
-                    .subList(1, 3)
-                    .forEach(
-                        batch ->
-                            new QuarantinedBatchStore(reader.getDatabase())
-                                .holdBatch(batch, false)));
-    reader.mergeBatches(List.of(), Map.of(1L, 3L));
-
-    reader.mergeBatches(streams.get(1), Map.of(2L, 1L));
-
-    assertThat(readLedger(reader)).containsExactly(0);
-    replayBatches(reader);
-    assertConverged(reader);
-  }
-
-  @Test
-  void appliesUpdateOnceTheLostCutOfItsAuthorHasExpired() {
-    insertJob(headquarters, 1, 0);
-    Replica reader = fleet.joinFrom(source);
-    Replica updater = fleet.joinFrom(source);
-    insertJob(headquarters, 2, 0);
-    pullStreams(updater, 0);
-    collectClocks(updater);
-    updateJobs(updater, "id = 1", 1);
-    pullStreams(reader, 1);
-
-    fleet.advanceClock(3 * Clock.MAX_SKEW_MILLIS);
-    new AwaitedWrites(reader.getDatabase()).skipLostWrites(fleet.getEpochMillis());
-    replayBatches(reader);
-
-    assertThat(readLedger(reader)).containsExactlyInAnyOrder(0, 2);
   }
 
   @Test
@@ -663,7 +564,7 @@ class BatchSchedulerTest {
         fleet.commitBatch(
             site,
             "BEGIN; " + sql + "; INSERT INTO ledger VALUES (" + transactions.size() + "); COMMIT");
-    transactions.add(new Transaction(deletedKey, seenInsertIds, readLedger(site)));
+    transactions.add(new Transaction(deletedKey, seenInsertIds));
     publishBatch(batch, streamIndex);
   }
 
@@ -790,25 +691,7 @@ class BatchSchedulerTest {
                           site.getSiteId(), id, key, insertId)
                       .isTrue());
     }
-    ids.stream().filter(id -> !previousIds.contains(id)).forEach(id -> checkUpdatedRows(site, id));
     return result;
-  }
-
-  /** No row that transaction {@code id} updates precedes a DELETE that its author had seen. */
-  private void checkUpdatedRows(Replica site, int id) {
-    Transaction update = transactions.get(id);
-    readInsertIds(site, "TRUE")
-        .forEach(
-            (key, insertId) ->
-                assertThat(update.seenIds)
-                    .as(
-                        "siteId=%d shows transaction=%d on key=%d of insertId=%d",
-                        site.getSiteId(), id, key, insertId)
-                    .noneMatch(
-                        other ->
-                            transactions.get(other).deletedKey == key
-                                && other > insertId
-                                && other < update.seenInsertIds.getOrDefault(key, 0)));
   }
 
   private void collectClocks(Replica site) {

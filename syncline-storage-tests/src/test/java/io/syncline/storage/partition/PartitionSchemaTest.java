@@ -158,34 +158,6 @@ class PartitionSchemaTest extends PartitionTestBase {
     assertThat(queryTexts(second, sql)).containsExactly(secondKind);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "DELETE FROM job | true |",
-        "DELETE FROM job | false |",
-        "UPDATE job SET region = 'east'; DELETE FROM job | true |",
-        "UPDATE job SET region = 'east' | true | concurrent_move",
-        "DELETE FROM job; INSERT INTO job VALUES ('south', 1, 'new') | true | concurrent_move",
-        "UPDATE job SET state = 'done' | false | concurrent_move"
-      })
-  void listsDeleteOnlyWhileTheMovedRowExists(
-      String laterSql, boolean syncsAfterMove, String expectedKind) {
-    Replica deleter = fleet.addSite("north", "south", "east");
-    fleet.commitSql(headquarters, "INSERT INTO job VALUES ('north', 1, 'new')");
-    fleet.syncAll();
-    fleet.commitSql(deleter, "DELETE FROM job");
-    fleet.pushSql(headquarters, "UPDATE job SET region = 'south'");
-    if (syncsAfterMove) {
-      fleet.syncAll();
-    }
-    fleet.commitSql(headquarters, laterSql);
-    fleet.syncAll();
-
-    assertThat(queryTexts(deleter, "SELECT kind FROM syncline_conflicts"))
-        .isEqualTo(Stream.ofNullable(expectedKind).toList());
-  }
-
   @Test
   void migrationMovesRowsWithoutCorrections() {
     fleet.commitSql(headquarters, INSERT_SQL);

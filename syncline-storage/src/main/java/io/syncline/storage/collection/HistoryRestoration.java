@@ -210,6 +210,10 @@ public final class HistoryRestoration {
   }
 
   public byte[] createQuery() {
+    return callOrClearSelection(this::encodeQuery);
+  }
+
+  private byte[] encodeQuery() {
     return database.callInSnapshot(
         () -> {
           discardStaleSelection();
@@ -230,6 +234,10 @@ public final class HistoryRestoration {
 
   /** Stores the clocks in the reply to the last query. Call it outside a transaction. */
   public Outcome acceptReply(byte[] reply) {
+    return callOrClearSelection(() -> applyReply(reply));
+  }
+
+  private Outcome applyReply(byte[] reply) {
     ByteReader reader = new ByteReader(reply);
     HistorySource source = HistorySource.decodeSource(reader);
     if (source.schemaVersion() < schema.getVersion()
@@ -707,10 +715,15 @@ public final class HistoryRestoration {
   }
 
   private void runInTransaction(Runnable work) {
+    database.runWithoutFsync(() -> database.runInTransaction(work));
+  }
+
+  /** After a failure the selection can skip unread rows, or describe changes that were undone. */
+  private <T> T callOrClearSelection(Supplier<T> step) {
     try {
-      database.runWithoutFsync(() -> database.runInTransaction(work));
-    } catch (RuntimeException e) {
-      clearSelection(); // It can describe changes that were rolled back.
+      return step.get();
+    } catch (RuntimeException | Error e) {
+      clearSelection();
       throw e;
     }
   }

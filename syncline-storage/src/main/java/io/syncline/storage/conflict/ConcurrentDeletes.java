@@ -103,7 +103,6 @@ public final class ConcurrentDeletes {
     List<Runnable> updates = new ArrayList<>();
     database.callInSnapshot(
         () -> {
-          updates.addAll(new MovedRows(database).planUpdates(catalog));
           long sealedClock =
               Math.max(
                   new SealedBatches(database).getChainHead().maxClock(),
@@ -124,7 +123,7 @@ public final class ConcurrentDeletes {
   private Map<Integer, Map<Integer, List<Candidate>>> readCandidates() {
     return database
         .queryList(
-            "SELECT -table_id, row_key, clock, winner_clock, winner_site_id, value FROM _syncline_conflict WHERE table_id < 0 AND column_id = -1",
+            "SELECT -table_id, row_key, clock, winner_clock, winner_site_id, value FROM _syncline_conflict WHERE table_id < 0",
             row ->
                 new Candidate(
                     row.getInt(0),

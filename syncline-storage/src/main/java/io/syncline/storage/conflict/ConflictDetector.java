@@ -375,12 +375,6 @@ public final class ConflictDetector {
       storeLoss(merged, writes.get(index), loss);
       if (loss == null && writes.get(index).loss() == null && !merged.isVisible()) {
         storeConcurrentDelete(rules, merged, writes.get(index).cell());
-      } else if (loss != null
-          && loss.kind() == Conflict.Kind.CONCURRENT_MOVE
-          && !loss.equals(writes.get(index).loss())) {
-        Timestamp moveTime = Objects.requireNonNull(loss.winnerTime());
-        Value targetId = Value.ofInteger(rules.findTargetPartitionId(moveTime));
-        storeCandidate(merged, new Cell(MovedRows.COLUMN_ID, time, targetId), moveTime);
       }
     }
   }
@@ -402,14 +396,9 @@ public final class ConflictDetector {
         cell.columnId() == SiteWrite.DELETE_COLUMN_ID
             ? rules.findConcurrentDelete(cell.timestamp())
             : null;
-    if (other != null) {
-      storeCandidate(merged, cell.withValue(Value.ofInteger(other.flags())), other.time());
-    }
-  }
-
-  /** Stores an entry of {@link ConcurrentDeletes} or {@link MovedRows}, unless they are full. */
-  private void storeCandidate(RowState merged, Cell cell, Timestamp otherTime) {
-    if (freeCandidateCount < 0) {
+    if (other == null) {
+      return;
+    } else if (freeCandidateCount < 0) {
       freeCandidateCount = ConcurrentDeletes.countFreeEntries(database, table);
     }
     if (freeCandidateCount > 0) {
@@ -419,8 +408,8 @@ public final class ConflictDetector {
           -table.getId(),
           table,
           readKeyValues(merged),
-          cell,
-          new Loss(Conflict.Kind.TRACKED, otherTime),
+          cell.withValue(Value.ofInteger(other.flags())),
+          new Loss(Conflict.Kind.TRACKED, other.time()),
           context.clock.getEpochMillis());
     }
   }

@@ -459,11 +459,6 @@ final class ConflictRules {
     return null;
   }
 
-  /** Returns the partition to which the DELETE at {@code time} moved the row, or 0. */
-  int findTargetPartitionId(Timestamp time) {
-    return findDeletedRow(time).targetPartitionId();
-  }
-
   private DeletedRow findDeletedRow(Timestamp time) {
     return states.stream()
         .filter(state -> time.equals(state.deleteTime()))

@@ -195,7 +195,6 @@ public final class ApplyPipeline implements AutoCloseable {
 
   /** Runs {@code merge}, and again with row lookups if it meets a row that may not have arrived. */
   private static void runOptimistically(RowDependencies rows, Runnable merge) {
-    rows.detectEarlierRows();
     try {
       try {
         merge.run();

@@ -3,9 +3,8 @@ package io.syncline.storage.merge;
 import io.syncline.core.SynclineException;
 
 /**
- * Aborts a transaction in which an UPDATE meets an absent row that no DELETE explains, or may meet
- * an earlier row with its key. The merge is then planned again with {@link RowDependencies} that
- * read every batch.
+ * Aborts a transaction in which an UPDATE meets an absent row that no DELETE explains. The merge is
+ * then planned again with {@link RowDependencies} that read every batch.
  */
 final class MissingRowException extends SynclineException {
   private static final long serialVersionUID = 1;

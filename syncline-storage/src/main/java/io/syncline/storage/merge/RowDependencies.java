@@ -19,7 +19,6 @@ import io.syncline.storage.batch.AnnouncedCuts;
 import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.Dependency;
 import io.syncline.storage.batch.MissingRow;
-import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.merge.RowEventIndex.Event;
 import io.syncline.storage.merge.RowEventIndex.IndexedBatch;
@@ -63,12 +62,6 @@ final class RowDependencies {
   private final Set<Hash> committedHashes = new HashSet<>();
   private final Map<Hash, Set<RowReference>> lostRowsByHash = new HashMap<>();
   private boolean isOptimistic = true;
-  private boolean detectsEarlierRows;
-
-  /** A lower bound of the unapplied writes that other sites can have collected; null until read. */
-  private @Nullable Long minMissingClock;
-
-  private long historyClocks;
   private @Nullable Snapshot snapshot;
 
   /** What one plan reads, loaded when its first row is examined. */
@@ -106,14 +99,6 @@ final class RowDependencies {
     return isOptimistic && batches.stream().anyMatch(RowDependencies::canAwaitRow);
   }
 
-  /**
-   * Makes an optimistic plan throw a {@link MissingRowException} for an UPDATE whose collected
-   * INSERT may not have applied. The writer cannot tell that its row is an earlier one.
-   */
-  void detectEarlierRows() {
-    detectsEarlierRows = true;
-  }
-
   /** From now on, looks up the updated rows of each batch. */
   void enableRowLookups() {
     isOptimistic = false;
@@ -147,11 +132,9 @@ final class RowDependencies {
    * Returns one dependency for each set of suppliers, unless this merge has applied one of them.
    */
   List<Dependency> listDependencies(Batch batch, boolean mayBeHeld, Set<Hash> selectedHashes) {
-    if (!canAwaitRow(batch) || !subscription.contains(batch.header().getPartitionId())) {
-      return List.of();
-    } else if (isOptimistic && detectsEarlierRows && mayUpdateEarlierRow(batch)) {
-      throw new MissingRowException();
-    } else if (isOptimistic && !mayBeHeld) {
+    if ((isOptimistic && !mayBeHeld)
+        || !canAwaitRow(batch)
+        || !subscription.contains(batch.header().getPartitionId())) {
       return List.of();
     }
     List<Dependency> dependencies = dependenciesByHash.get(batch.hash());
@@ -179,32 +162,6 @@ final class RowDependencies {
     appliedClocksBySiteId.clear();
     rowsByTableId.values().forEach(TableRows::close);
     rowsByTableId.clear();
-  }
-
-  /** Returns whether an unapplied batch can precede the horizon of an UPDATE in {@code batch}. */
-  private boolean mayUpdateEarlierRow(Batch batch) {
-    if (minMissingClock == null) {
-      long clock =
-          new AnnouncedCuts(stores.database).areCutsCovered(receivedBatches, streamOffsets)
-              ? stores.held.findMinClock()
-              : 0;
-      minMissingClock = clock;
-      historyClocks = Timestamp.toClock(new DeliveryTimes(stores.database).getHistoryMillis());
-    }
-    long minClock = minMissingClock;
-    boolean[] mayUpdate = {false};
-    if (batch.header().maxClock() - historyClocks > minClock) {
-      RowEventIndex.forEachReadableRow(
-          batch,
-          (tableId, row) -> {
-            if (row.insertTime() == null && row.deleteTime() == null) {
-              SeenInsert seen = SeenInsert.ofUpdate(row);
-              mayUpdate[0] |=
-                  seen.kind() == SeenInsert.Kind.COLLECTED && seen.time().clock() > minClock;
-            }
-          });
-    }
-    return mayUpdate[0];
   }
 
   /** Site id 0 carries changed rows, which are complete states. A migration applies whole. */
@@ -273,9 +230,7 @@ final class RowDependencies {
             && seen.time().clock()
                 > appliedClocksBySiteId.computeIfAbsent(
                     seen.time().siteId(), stores.applied::getMaxClock);
-    if (isStored && deleteClock == 0 && isCollectedElsewhere(header, seen)) {
-      return findCollectedReinsert(batch, table, row, events, selectedHashes);
-    } else if (isStored && deleteClock == 0 && !isInsertUnapplied) {
+    if (isStored && deleteClock == 0 && !isInsertUnapplied) {
       return null;
     }
     RowState times =
@@ -285,9 +240,7 @@ final class RowDependencies {
             state.hasUnsealedEdits ? stores.unsealedRows.findEdits(table, row.key()) : null);
     if ((isStored && deleteClock == 0)
         || (times.isVisible() && getClock(times.insertTime()) >= deleteClock)) {
-      if (isCollectedElsewhere(header, seen)) {
-        return findCollectedReinsert(batch, table, row, events, selectedHashes);
-      } else if (!isInsertUnapplied
+      if (!isInsertUnapplied
           || !namesLaterInsert(seen, times, state.horizon)
           || replacesRow(seen, times, events, state)) {
         return null;
@@ -299,57 +252,6 @@ final class RowDependencies {
     return seen.isSupersededBy(minClock)
         ? null
         : createDependency(batch, row, events, minClock != 0, times.getMaxClock(), selectedHashes);
-  }
-
-  /**
-   * Returns null unless the stored {@code row} can be an earlier one with the key of the row that
-   * the author saw. A DELETE and an INSERT before the author's horizon are then among {@code
-   * events}, or in a part of its cut that has not arrived.
-   */
-  private @Nullable Dependency findCollectedReinsert(
-      Batch batch, Table table, MissingRow row, List<Event> events, Set<Hash> selectedHashes) {
-    Snapshot state = getSnapshot();
-    if (state.areCutsCovered && events.isEmpty()) {
-      return null;
-    }
-    RowState clock = state.clocks.findClock(table, row.key());
-    long insertClock = clock == null ? 0 : getClock(clock.insertTime());
-    long horizonClock = row.seenInsert().time().clock();
-    events.removeIf(event -> event.clock() <= insertClock || event.clock() >= horizonClock);
-    List<Event> laterEvents = events.stream().dropWhile(event -> !event.isDelete()).toList();
-    if (laterEvents.stream().anyMatch(event -> !event.isDelete())) {
-      return createDependency(batch, row, laterEvents, true, insertClock, selectedHashes);
-    }
-    return state.areCutsCovered || insertClock >= horizonClock
-        ? null
-        : createDependency(batch, row, List.of(), true, insertClock, selectedHashes);
-  }
-
-  private boolean isCollectedElsewhere(BatchHeader header, SeenInsert seen) {
-    return seen.kind() == SeenInsert.Kind.COLLECTED && header.siteId() != stores.siteId;
-  }
-
-  /**
-   * Returns the clock before which an INSERT among {@code events} can be that of an earlier row
-   * than the one that the author of {@code batch} saw.
-   */
-  private long findMinSupplierClock(Batch batch, SeenInsert seen, List<Event> events) {
-    if (!isCollectedElsewhere(batch.header(), seen)) {
-      return 0;
-    } else if (!getSnapshot().areCutsCovered
-        && !stores.awaited.isWriteSkipped(stores.awaited.findAcceptanceBound(batch))) {
-      return seen.time().clock();
-    }
-    long deleteClock = 0;
-    long minClock = 0;
-    for (Event event : events) {
-      if (event.isDelete()) {
-        deleteClock = event.clock();
-      } else if (event.clock() < seen.time().clock()) {
-        minClock = deleteClock;
-      }
-    }
-    return minClock;
   }
 
   /** {@code events} are the unapplied ones after the DELETE of the absent {@code row}. */
@@ -367,10 +269,8 @@ final class RowDependencies {
     List<Hash> supplierHashes = new ArrayList<>();
     long maxClock = Math.max(header.maxClock(), seen.time().clock()); // A correction is backdated.
 
-    long minClock = findMinSupplierClock(batch, seen, events);
     events.stream()
-        .filter(
-            event -> !event.isDelete() && event.clock() >= minClock && event.clock() <= maxClock)
+        .filter(event -> !event.isDelete() && event.clock() <= maxClock)
         .forEach(event -> supplierHashes.add(0, event.batch().hash()));
     // A depot had accepted a collected INSERT before this batch was written.
     Timestamp awaitedTime =
