@@ -10,4 +10,4 @@
 
 **Cost.** A failure repeats the pass.
 
-**Test.** `tests/system/collection/full_temporary_directory_deletes_rows.py`.
+**Tests.** `HistoryRestorationTest.failedQueryRestartsTheRestoration`, `tests/system/collection/full_temporary_directory_deletes_rows.py`.

@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.storage.collection.Collector;
@@ -111,6 +112,33 @@ class HistoryRestorationTest {
     assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
     assertThat(queryRows(laptop, "SELECT count(*) FROM page GROUP BY state ORDER BY state"))
         .containsExactly("10", "990");
+  }
+
+  @Test
+  void failedQueryRestartsTheRestoration() {
+    deliverBatch(secondLateBatch, depot, laptop);
+    restoreAndReplay(depot);
+    Batch lateDelete = fixture.commitBatch(author, "DELETE FROM job");
+    fixture.advanceClock(10);
+    deliverBatch(
+        fixture.commitBatch(depot, "REPLACE INTO job VALUES (1, 'again'), (2, 'again')"),
+        depot,
+        laptop);
+    collectLaptopClocks();
+    deliverBatch(lateDelete, depot, laptop);
+    restoration.acceptReply(answerNextQuery(depot));
+    laptop
+        .getDatabase()
+        .executeScript(
+            "CREATE TEMP TRIGGER disk_full BEFORE INSERT ON _syncline_held_delete"
+                + " BEGIN SELECT raise(ABORT, 'disk is full'); END");
+    assertThatThrownBy(restoration::createQuery).hasMessageContaining("disk is full");
+    laptop.getDatabase().executeScript("DROP TRIGGER disk_full");
+
+    assertThat(restoreAndReplay(depot)).isEqualTo(Outcome.COMPLETE);
+
+    assertThat(queryRows(laptop, STATE_SQL)).containsExactly("'again'", "'again'");
+    assertThat(laptop.getStatus().quarantinedEditCount()).isZero();
   }
 
   @Test
