@@ -230,7 +230,8 @@ final class ForkedKeys {
               .orElse(null);
       if (cell == null || keptCell == null) {
         continue;
-      } else if (isEdited(cell) || isEdited(keptCell)) {
+      }
+      if (isEdited(cell) || isEdited(keptCell)) {
         hasEditedValue = true;
       } else if (Objects.equals(cell.value(), keptCell.value())) {
         names.add(column.name());
