@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -215,16 +216,19 @@ final class ChangeOrder {
                   (getRank(tableIndex, row.getString(1).charAt(0)) << ID_BIT_COUNT)
                       + row.getLong(0)));
     }
-    trace.forEachEdge(
-        (source, target) ->
-            database.execute("REPLACE INTO " + EDGES + " VALUES (?, ?, -1)", source, target));
-    trace.forEachRefillEdge(
+    BiConsumer<Long, Long> addRefillEdge =
         (source, target) ->
             database.execute(
                 "INSERT OR IGNORE INTO " + EDGES + " VALUES (?, ?, ?)",
                 source,
                 target,
-                dependencies.size() + 1));
+                dependencies.size() + 1);
+    trace.forEachEdge(/* isRefill= */ true, addRefillEdge);
+    trace.forEachEdge(
+        /* isRefill= */ false,
+        (source, target) ->
+            database.execute("REPLACE INTO " + EDGES + " VALUES (?, ?, -1)", source, target));
+    trace.forEachRefillEdge(addRefillEdge);
   }
 
   /** Kahn's algorithm, which consumes the edges. */

@@ -128,8 +128,10 @@ final class ReferenceTrace implements AutoCloseable {
    * Passes the node of each change that releases a value which a parent takes again, with the node
    * of each change that gives a child that value. A value that several changes release has no
    * edges, whose number could be quadratic.
+   *
+   * @param isRefill selects the releases by a change that inserts the parent again, or the others
    */
-  void forEachEdge(BiConsumer<Long, Long> consumer) {
+  void forEachEdge(boolean isRefill, BiConsumer<Long, Long> consumer) {
     database.forEachRow(
         """
         SELECT source.id, target.id
@@ -138,8 +140,10 @@ final class ReferenceTrace implements AutoCloseable {
         CROSS JOIN node AS source ON (source.table_name, source.row_key) = (release.table_name, release.row_key)
         CROSS JOIN node AS target ON (target.table_name, target.row_key) = (child.table_name, child.row_key)
         WHERE source.id <> target.id
-          AND EXISTS (SELECT 1 FROM transfer WHERE reference = release.reference AND value = release.value)""",
-        row -> consumer.accept(row.getLong(0), row.getLong(1)));
+          AND EXISTS (SELECT 1 FROM transfer WHERE reference = release.reference AND value = release.value)
+          AND ? = EXISTS (SELECT 1 FROM refill WHERE (reference, value, table_name, row_key) = (release.reference, release.value, release.table_name, release.row_key))""",
+        row -> consumer.accept(row.getLong(0), row.getLong(1)),
+        isRefill ? 1 : 0);
   }
 
   /**
