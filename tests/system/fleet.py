@@ -274,7 +274,7 @@ def run_scenario(scenario: Callable[[Fleet, bool], None]) -> None:
     try:
         scenario(fleet, "--control" in sys.argv)
         if UNMET_PROMISES and "--control" not in sys.argv:
-            print("OPEN:", "; ".join(UNMET_PROMISES))
+            print("OPEN:", " ".join("; ".join(UNMET_PROMISES).split()))  # The runner reads only the last line.
             sys.exit(1)
         print("HOLDS")
     except PromiseViolation as violation:
