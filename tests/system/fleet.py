@@ -20,6 +20,7 @@ from pathlib import Path
 LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
 HEADQUARTERS = "hq"
 ISOLATED_EXIT_CODE = 5
+LINK_TIMEOUT_S = 60
 PORT_RESERVATIONS: list[socket.socket] = []
 UNMET_PROMISES: list[str] = []
 
@@ -111,14 +112,23 @@ class Fleet:
         expected_code: int | None = 0,
         environment: dict[str, str] | None = None,
     ) -> subprocess.CompletedProcess[str]:
-        result = subprocess.run(
-            [self.launcher, command, self.root / site, *map(str, arguments)],
-            text=True,
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            env=environment or self.environment,
-            timeout=900,
-        )
+        """Run `command`. A `sync` that must succeed is repeated while its depot reaches no other.
+
+        Depots connect in the background, and a round before then is complete but exits with ISOLATED_EXIT_CODE.
+        """
+        deadline = time.monotonic() + LINK_TIMEOUT_S
+        while True:
+            result = subprocess.run(
+                [self.launcher, command, self.root / site, *map(str, arguments)],
+                text=True,
+                stdin=subprocess.DEVNULL,
+                capture_output=True,
+                env=environment or self.environment,
+                timeout=900,
+            )
+            is_isolated = (command, expected_code, result.returncode) == ("sync", 0, ISOLATED_EXIT_CODE)
+            if not is_isolated or time.monotonic() > deadline:
+                break
         if expected_code is not None and result.returncode != expected_code:
             raise SetupError(f"{command} {site}: exit {result.returncode}: {' '.join(result.stderr.split())[-400:]}")
         return result
