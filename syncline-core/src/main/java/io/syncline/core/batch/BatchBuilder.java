@@ -54,6 +54,7 @@ public final class BatchBuilder {
   private RowAnnotator annotator = (table, rows) -> {};
   private final List<Timestamp> foldedTimes = new ArrayList<>();
   private boolean recordsFoldedTimes;
+  private boolean needsLevel5;
 
   /** Supplies the replaced times of edits that do not have them yet. */
   public interface RowAnnotator {
@@ -94,6 +95,11 @@ public final class BatchBuilder {
   /** Makes a site on an older version hold the batch, even if its edits fit that version. */
   public void requireSchemaVersion() {
     requiredVersion.requireVersion(schemaVersion);
+  }
+
+  /** Sets {@link BatchHeader#needsLevel5}. */
+  public void setNeedsLevel5(boolean needsLevel5) {
+    this.needsLevel5 = needsLevel5;
   }
 
   public int getSchemaVersion() {
@@ -212,7 +218,8 @@ public final class BatchBuilder {
             Math.min(minClock, maxClock),
             maxClock,
             Objects.requireNonNullElse(segmentLink, SegmentLink.DETACHED),
-            group);
+            group,
+            needsLevel5);
     return new Batch(header, Hash.fromBytes(digest.digest(header.encode())), bodySupplier.get());
   }
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * the predecessor's segment id follow it, then its receipt as 8 bytes of stream id and a varint
  * offset, and then the {@link PartitionGroup}, each if its flag is set.
  *
+ * <p>A header that {@code needsLevel5} starts with one more byte, {@link #LEVEL_5_PREFIX}. Release
+ * 0.4.0 takes it for an unknown format version, and so does not merge the batch.
+ *
  * @param formatVersion a batch keeps the version that sealed it, because its hash covers its bytes
  * @param sequence the position in the site's chain, from 1; a restored site reuses positions
  * @param predecessor the hash of the batch at {@code sequence - 1}; {@link Hash#ZERO} for the first
@@ -35,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxClock the greatest clock in the body
  * @param segmentLink {@link SegmentLink#DETACHED} before format version 3
  * @param group null in a fleet without partitions
+ * @param needsLevel5 whether release 0.4.0 could misread the body
  */
 public record BatchHeader(
     int formatVersion,
@@ -51,7 +55,8 @@ public record BatchHeader(
     long minClock,
     long maxClock,
     SegmentLink segmentLink,
-    @Nullable PartitionGroup group) {
+    @Nullable PartitionGroup group,
+    boolean needsLevel5) {
   /** The version of a batch without a segment or a group, which release 0.3.0 reads. */
   public static final int FORMAT_VERSION = 2;
 
@@ -59,12 +64,14 @@ public record BatchHeader(
 
   public static final int HEADQUARTERS_SITE_ID = 1;
 
-  public static final int MAX_BYTE_COUNT = 153 + PartitionGroup.MAX_BYTE_COUNT;
+  public static final int MAX_BYTE_COUNT = 154 + PartitionGroup.MAX_BYTE_COUNT;
 
   /** Only a header with dozens of links is longer. */
   private static final int USUAL_BYTE_COUNT = 512;
 
   static final long MAX_COUNT = 1L << 40;
+
+  private static final int LEVEL_5_PREFIX = 4;
 
   private static final int IS_FIRST_FLAG = 1;
   private static final int HAS_PREDECESSOR_SEGMENT_FLAG = 2;
@@ -121,7 +128,8 @@ public record BatchHeader(
         head.hash().equals(predecessor) || formatVersion < EXTENDED_FORMAT_VERSION
             ? segmentLink
             : link,
-        group);
+        group,
+        needsLevel5);
   }
 
   /** Returns the header of the same body and predecessor in a partitioned fleet. */
@@ -141,11 +149,24 @@ public record BatchHeader(
         minClock,
         maxClock,
         link,
-        newGroup);
+        newGroup,
+        needsLevel5);
+  }
+
+  /** Returns the same header with {@link #needsLevel5} set. */
+  public BatchHeader withLevel5Prefix() {
+    return read(new ByteReader(encode(/* hasLevel5Prefix= */ true)));
   }
 
   public byte[] encode() {
+    return encode(needsLevel5);
+  }
+
+  private byte[] encode(boolean hasLevel5Prefix) {
     ByteWriter writer = new ByteWriter();
+    if (hasLevel5Prefix) {
+      writer.writeByte(LEVEL_5_PREFIX);
+    }
     writer.writeByte(formatVersion);
     writer.writeVarint(siteId);
     writer.writeVarint(sequence);
@@ -207,12 +228,14 @@ public record BatchHeader(
 
   /** Reads a header from the start of an encoded batch. */
   public static BatchHeader read(ByteReader reader) {
-    int formatVersion = reader.readByte();
+    int firstByte = reader.readByte();
+    boolean needsLevel5 = firstByte == LEVEL_5_PREFIX;
+    int formatVersion = needsLevel5 ? reader.readByte() : firstByte;
     if (formatVersion < 1 || formatVersion > EXTENDED_FORMAT_VERSION) {
       throw new MalformedDataException(
           Text.format(
               "batch formatVersion=%d is not supported (expected 1 to %d); upgrade Syncline",
-              formatVersion, EXTENDED_FORMAT_VERSION));
+              formatVersion, needsLevel5 ? EXTENDED_FORMAT_VERSION : LEVEL_5_PREFIX));
     }
     boolean isVersion1 = formatVersion == 1;
     int siteId = reader.readBoundedInt("siteId", Timestamp.MAX_SITE_ID);
@@ -258,7 +281,8 @@ public record BatchHeader(
         maxClock,
         new SegmentLink(
             predecessorSegmentId, (flags & IS_FIRST_FLAG) != 0, receiptStreamId, receiptOffset),
-        (flags & HAS_GROUP_FLAG) != 0 ? PartitionGroup.readGroup(reader, maxClock) : null);
+        (flags & HAS_GROUP_FLAG) != 0 ? PartitionGroup.readGroup(reader, maxClock) : null,
+        needsLevel5);
   }
 
   private static void writeClock(long clock, long referenceClock, ByteWriter writer) {

@@ -69,7 +69,8 @@ public record Envelope(boolean isRelease, Batch batch) {
             clock + 1,
             clock + 1,
             SegmentLink.DETACHED,
-            null);
+            null,
+            /* needsLevel5= */ false);
     return Batch.decode(ByteSource.concatenate(header.encode(), body));
   }
 }

@@ -32,7 +32,8 @@ class BatchHeaderTest {
             1L << 56,
             1L << 60,
             new SegmentLink(predecessorSegmentId, isFirst),
-            siblingCount == null ? null : createGroup(siblingCount));
+            siblingCount == null ? null : createGroup(siblingCount),
+            /* needsLevel5= */ !isFirst);
     ByteReader reader = new ByteReader(header.encode());
 
     assertThat(BatchHeader.read(reader)).isEqualTo(header);

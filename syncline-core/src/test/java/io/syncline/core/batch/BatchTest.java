@@ -105,9 +105,9 @@ class BatchTest {
   void refusesNewerFormat() {
     byte[] encoded =
         new RandomEdits(1).createBatch(1, (tableId, edit) -> {}).getEncoded().readAll();
-    encoded[0] = 4;
+    encoded[0] = 5;
     assertThatThrownBy(() -> Batch.decode(encoded))
-        .hasMessageContaining("formatVersion=4")
+        .hasMessageContaining("formatVersion=5")
         .hasMessageContaining("upgrade");
   }
 

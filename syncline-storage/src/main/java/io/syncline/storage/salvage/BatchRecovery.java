@@ -10,6 +10,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.value.Value;
 import io.syncline.storage.batch.BodySpool;
 import io.syncline.storage.batch.GroupBuilder;
@@ -19,6 +20,7 @@ import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowValues;
 import io.syncline.storage.row.TableRows;
+import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -51,8 +53,14 @@ final class BatchRecovery {
         || catalog.getLiveTables().stream().anyMatch(table -> copy.isAnyDamaged(table.getName()))) {
       throw new SynclineException("the tables can lack a part of a transaction");
     }
+    boolean isLevel5 =
+        FeatureLevelStore.readLevel(copy.getDatabase()).isAtLeast(FeatureLevel.LEVEL_5);
     GroupBuilder builder =
-        new GroupBuilder(catalog, catalog.getVersion(), spool, (batchBuilder, partitionId) -> {});
+        new GroupBuilder(
+            catalog,
+            catalog.getVersion(),
+            spool,
+            (batchBuilder, partitionId) -> batchBuilder.setNeedsLevel5(isLevel5));
     for (Table table : catalog.getLiveTables()) {
       try (TableRows rows = new TableRows(copy.getDatabase(), table)) {
         new RowClocks(copy.getDatabase())

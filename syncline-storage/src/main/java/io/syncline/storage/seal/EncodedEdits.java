@@ -184,6 +184,7 @@ public final class EncodedEdits implements AutoCloseable {
                   (batchBuilder, partitionId) -> {
                     batchBuilder.setAnnotator(annotator);
                     batchBuilder.enableFoldedTimes();
+                    batchBuilder.setNeedsLevel5(isLevel5);
                     batchBuilder.writeCutOffsets(takeCutOffsets(source, partitionId));
                   });
         }

@@ -139,6 +139,10 @@ public final class SiteBootstrapper {
 
   private void initializeReplica(Replica replica) {
     OmittedBlocks.writeJoinVersion(store, replica.getSchema().getVersion());
+    if (replica.getSchema().getVersion() < store.getView().getSchemaVersion()) {
+      // The digest can cover blocks of the pending migrations. Without it, the next sync gets them.
+      OmittedBlocks.writeDigest(store, 0);
+    }
     if (options.pin() != null) {
       checkPin(
           replica.getSchema().findCompatibleVersion(options.pin()),

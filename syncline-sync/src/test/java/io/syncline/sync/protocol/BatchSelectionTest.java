@@ -106,7 +106,8 @@ class BatchSelectionTest {
             1,
             1,
             SegmentLink.DETACHED,
-            null);
+            null,
+            /* needsLevel5= */ false);
     return ByteSource.concatenate(header.encode(), ByteSource.of(body)).readAll();
   }
 }
