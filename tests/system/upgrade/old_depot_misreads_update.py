@@ -17,16 +17,20 @@ SCHEMA_SQL = "CREATE TABLE job(customer TEXT, note TEXT, id INTEGER PRIMARY KEY)
 NOTE = "n" * 1900
 ROW_COUNT = 20
 ROWS_SQL = "SELECT CAST(customer AS BLOB), length(note) FROM job"
-OUTBOX_SQL = "SELECT count(*) FROM _syncline_outbox"
+SEQUENCE_SQL = "SELECT coalesce(max(sequence), 0) FROM _syncline_sealed"
 
 
 def insert_and_update(fleet: Fleet) -> None:
-    """Release 0.4.0 misreads an UPDATE as another one only within about 400 ms, so the last rows are the likeliest."""
+    """Release 0.4.0 misreads an UPDATE as another one only within about 400 ms of the INSERT, so 20 rows try."""
     for key in range(ROW_COUNT):
         with fleet.open_database("hq") as connection:
-            connection.execute("INSERT INTO job VALUES ('Ana', '', ?)", (key,))
-            wait_until(lambda: connection.execute(OUTBOX_SQL).fetchall() == [(0,)], "hq seals the INSERT")
-            connection.execute("UPDATE job SET note = ? WHERE id = ?", (NOTE, key))
+            for sql in (
+                f"INSERT INTO job VALUES ('Ana', '', {key})",
+                f"UPDATE job SET note = '{NOTE}' WHERE id = {key}",
+            ):
+                sequence = connection.execute(SEQUENCE_SQL).fetchall()
+                connection.execute(sql)
+                wait_until(lambda: connection.execute(SEQUENCE_SQL).fetchall() > sequence, "hq seals the edit")
 
 
 def update_past_old_depot(fleet: Fleet, is_control: bool) -> None:
