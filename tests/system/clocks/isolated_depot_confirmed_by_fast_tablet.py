@@ -2,12 +2,12 @@
 """B5, B8: one cut-off depot of three and one tablet boot two hours fast; the tablet's edit gains nothing."""
 
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.clocks import HOUR_S, JOB_SCHEMA_SQL, MINUTE_S, NOTE_SQL, MachineClocks, run_sync, stop_server
 from fleet import Fleet, check_equal, run_scenario, wait_until
+from support.depot_links import wait_for_depot_links
 
 
 def sync_with_fast_depot(fleet: Fleet, is_control: bool) -> None:
@@ -17,7 +17,7 @@ def sync_with_fast_depot(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("d2")
     fleet.add_devices("tablet", "laptop")
     fleet.sync_all()
-    time.sleep(2)
+    wait_for_depot_links(fleet)
     for depot in list(fleet.servers):  # d2 reaches no other depot while it has the wrong time.
         stop_server(fleet, depot)
     clocks.reboot_machine("d2", 0 if is_control else 2 * HOUR_S)  # The trigger.

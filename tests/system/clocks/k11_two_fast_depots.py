@@ -8,6 +8,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.clocks import HOUR_S, JOB_SCHEMA_SQL, MINUTE_S, NOTE_SQL, MachineClocks, run_sync, stop_server
 from fleet import Fleet, run_scenario, wait_until
+from support.depot_links import wait_for_depot_links
 
 FAST_DEPOTS = ["d2", "d3"]
 
@@ -18,7 +19,7 @@ def boot_fast_depots(fleet: Fleet, is_control: bool, correct_depots: tuple[str, 
     for depot in *correct_depots, *FAST_DEPOTS:
         fleet.add_depot(depot)
     fleet.add_devices("a")
-    time.sleep(3)
+    wait_for_depot_links(fleet)
     for depot in list(fleet.servers):
         stop_server(fleet, depot)
         clocks.reboot_machine(depot)

@@ -12,6 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.row_history import collect_at_depot
 from fleet import Fleet, check_equal, check_open_promise, check_true, run_scenario, wait_until
 from support.clocks import DAY_S, JOB_SCHEMA_SQL, MachineClocks, collect_row_clocks, run_sync, stop_server
+from support.depot_links import wait_for_held_edits
 from support.sync_processes import try_sync
 
 NOTES_SQL = "SELECT note FROM job WHERE id <= 2 ORDER BY id"
@@ -36,6 +37,7 @@ def deliver_old_edit(fleet: Fleet, is_control: bool) -> None:
     check_open_promise(result.returncode == 0, "sync fails while headquarters is down")
     if not is_control:
         check_true(result.returncode == 1 and "headquarters" in result.stderr, f"sync of a: {result}")
+        wait_for_held_edits(fleet, "north")
         for site in "a", "north":
             check_equal(fleet.query_rows(site, NOTES_SQL), [("office",)] * 2, f"notes at {site}")
             held = fleet.query_rows(site, "SELECT reason, edit_count FROM syncline_quarantine")

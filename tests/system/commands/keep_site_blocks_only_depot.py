@@ -4,11 +4,11 @@ edits."""
 
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, HEADQUARTERS, check_equal, run_scenario
+from support.depot_links import poll_until
 from support.recovery import JOB_SQL, try_sync_all
 
 
@@ -37,10 +37,9 @@ def keep_row_of_device(fleet: Fleet, is_control: bool) -> None:
     try_sync_all(fleet)
     fleet.run_command("compare", "a", "--keep", "site", expected_code=None)
     fleet.run_command("quarantine", HEADQUARTERS, "--retry")
-    time.sleep(3)
-    check_equal(
-        fleet.query_rows(HEADQUARTERS, "SELECT id, price FROM job"), [(1, 11), (2, 20), (3, 30)], "the depot's rows"
-    )
+    query, expected_rows = "SELECT id, price FROM job", [(1, 11), (2, 20), (3, 30)]
+    poll_until(lambda: fleet.query_rows(HEADQUARTERS, query) == expected_rows, 60)
+    check_equal(fleet.query_rows(HEADQUARTERS, query), expected_rows, "the depot's rows")
 
 
 run_scenario(keep_row_of_device)

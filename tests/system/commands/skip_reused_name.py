@@ -5,11 +5,11 @@ batch."""
 import json
 import shutil
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, HEADQUARTERS, run_scenario, wait_until
+from support.depot_links import wait_for_held_edits
 from support.recovery import JOB_SQL
 
 
@@ -39,9 +39,10 @@ def skip_lost_batch(fleet: Fleet, is_control: bool) -> None:
     fleet.join_site("laptop-2" if is_control else "laptop", "device")
     fleet.sync_all()
 
+    wait_for_held_edits(fleet, HEADQUARTERS)
     (missing,) = json.loads(fleet.run_command("quarantine", HEADQUARTERS, "--json").stdout)["missing_predecessors"]
     fleet.run_command("skip", HEADQUARTERS, "--site", missing["author"], "--batch", missing["batch"])
-    time.sleep(3)
+    wait_until(lambda: (22,) in fleet.query_rows(HEADQUARTERS, "SELECT price FROM job"), "hq applies the second batch")
     fleet.sync_all()
     fleet.check_all_devices("SELECT price FROM job WHERE id = 2", [(22,)])
 

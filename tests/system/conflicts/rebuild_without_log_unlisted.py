@@ -3,19 +3,19 @@
 listed."""
 
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.sync_processes import JOB_SQL, stop_server, try_sync
 from fleet import Fleet, check_true, run_scenario
+from support.depot_links import count_rows, poll_until, wait_for_depot_links
 
 
 def rebuild_without_log(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(JOB_SQL)
     fleet.add_depot("north")
     fleet.add_devices("a")
-    time.sleep(3)
+    wait_for_depot_links(fleet)
     stop_server(fleet, "hq")
     fleet.execute_sql("north", "INSERT INTO job VALUES (3, 'north', 30)")
     try_sync(fleet, "a", "north")
@@ -26,7 +26,7 @@ def rebuild_without_log(fleet: Fleet, is_control: bool) -> None:
     fleet.start_server("hq")
     fleet.run_command("revoke", "hq", "north")
     exit_code = try_sync(fleet, "a").returncode
-    time.sleep(2)
+    poll_until(lambda: exit_code != 0 or count_rows(fleet, "hq", "syncline_quarantine") > 0, 60)
     groups = [fleet.query_rows(site, "SELECT reason, edit_count FROM syncline_quarantine") for site in ("a", "hq")]
     check_true(
         exit_code != 0 or all(groups),

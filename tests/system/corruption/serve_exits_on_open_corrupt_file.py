@@ -8,12 +8,13 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.sync_processes import JOB_SQL, corrupt_table, read_log
 from fleet import Fleet, PromiseViolation, SetupError, check_equal, run_scenario, wait_until
+from support.depot_links import wait_for_depot_links
 
 
 def serve_corrupt_file(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(JOB_SQL)
     fleet.add_depot("north")
-    time.sleep(3)
+    wait_for_depot_links(fleet)
     corrupt_table(fleet, "north", "job")
     with fleet.open_database("north") as application:
         if not is_control:

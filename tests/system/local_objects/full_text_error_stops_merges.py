@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """P7: a local full-text trigger fails on one received edit. The site must go on merging."""
 
-import time
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
+from support.depot_links import count_rows, poll_until
 
 SCHEMA_SQL = """
 CREATE TABLE job(id INTEGER PRIMARY KEY, note TEXT); INSERT INTO job VALUES (1, 'replace the pump');
@@ -34,7 +34,7 @@ def merge_with_failing_index(fleet: Fleet, is_control: bool) -> None:
     for site in ("a", "b", "c", "c", "c"):
         result = fleet.run_command("sync", site, expected_code=None)
         print(site, result.returncode, " ".join(result.stderr.split())[-330:])
-    time.sleep(5)
+    poll_until(lambda: count_rows(fleet, "hq", "invoice") > 0, 60)
     print("restarts of hq:", (fleet.root / "hq.log").read_text().count("reopening the site"))
     for site in ("c", "hq"):
         check_equal(fleet.query_rows(site, "SELECT * FROM invoice"), [(1, 100)], f"{site}: the other author's edit")

@@ -6,11 +6,11 @@ In the control the laptop deletes the row before the first migration, and syncs 
 """
 
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, run_scenario
+from support.migrations import wait_for_corrections
 
 SCHEMA_SQL = """
 CREATE TABLE state(id INTEGER PRIMARY KEY, name TEXT);
@@ -28,7 +28,7 @@ def refill_after_late_delete(fleet: Fleet, is_control: bool) -> None:
     if not is_control:
         fleet.execute_sql("laptop", DELETE_SQL)
     fleet.sync_all()
-    time.sleep(2)  # Headquarters merges the DELETE, which changes no visible row.
+    wait_for_corrections(fleet, "laptop")
     fleet.publish_with_key_policy("INSERT INTO state(name) VALUES ('Open'), ('Done');", "REUSE ON state")
     fleet.sync_all()
     fleet.check_all_devices("SELECT id, name FROM state ORDER BY id", [(1, "Open"), (2, "Done")])

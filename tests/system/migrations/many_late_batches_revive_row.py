@@ -18,6 +18,7 @@ from support.clocks import (
     stop_server,
 )
 from fleet import Fleet, SetupError, check_equal, run_scenario, wait_until
+from support.depot_links import wait_for_depot_links
 
 MAX_COMMIT_COUNT = 50_000
 
@@ -38,7 +39,7 @@ def merge_late_batches(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("connected")
     fleet.add_depot("isolated")
     fleet.add_devices("reader")
-    time.sleep(3)
+    wait_for_depot_links(fleet)
     for depot in "hq", "connected":  # The sides never run at the same time, which is equivalent to a partition.
         stop_server(fleet, depot)
     clocks.execute_sql("isolated", "REPLACE INTO job VALUES (1, 'stale')")

@@ -7,7 +7,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.sync_processes import JOB_SQL, stop_server, try_sync
-from fleet import Fleet, check_equal, run_scenario
+from fleet import Fleet, check_equal, run_scenario, wait_until
+from support.depot_links import wait_for_depot_links
 
 
 def rebuild_at_pinned_depot(fleet: Fleet, is_control: bool) -> None:
@@ -31,7 +32,9 @@ def rebuild_at_pinned_depot(fleet: Fleet, is_control: bool) -> None:
     if not is_control:
         fleet.run_command("pin", "south", 1)  # The trigger.
     fleet.publish_migration("ALTER TABLE job ADD note TEXT;")
-    time.sleep(3)
+    for depot in "north", "south":
+        wait_until(lambda: fleet.get_status(depot)["latest_schema_version"] == 2, f"{depot=} receives the migration")
+    wait_for_depot_links(fleet)
     for depot in "hq", "south":
         stop_server(fleet, depot)
     fleet.execute_sql("north", "INSERT INTO job(id, state) VALUES (3, 'only north')")

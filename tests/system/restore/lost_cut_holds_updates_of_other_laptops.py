@@ -48,7 +48,7 @@ def update_old_row(fleet: Fleet, is_control: bool) -> None:
     wait_until(lambda: bool(fleet.query_rows("hq", "SELECT 1 FROM job WHERE id = 3")), "hq has job 3")
     clocks.execute_sql("ana", "UPDATE job SET note = 'ana' WHERE id = 1")
     run_sync(fleet, "ana")
-    poll_until(lambda: fleet.query_rows("hq", NOTE_SQL) == [("ana",)], 10)
+    poll_until(lambda: fleet.query_rows("hq", NOTE_SQL) == [("ana",)], 60)
     state = fleet.query_rows("hq", NOTE_SQL), fleet.query_rows("hq", HELD_SQL)
     check_equal(state, ([("ana",)], []), "job 1 and the quarantine at headquarters")
 

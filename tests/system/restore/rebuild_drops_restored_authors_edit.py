@@ -7,12 +7,12 @@ In the control it commits none.
 
 import shutil
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.sync_processes import JOB_SQL, start_watch, stop_server, try_sync
 from fleet import Fleet, SetupError, check_equal, run_scenario, wait_until
+from support.depot_links import poll_until, wait_for_depot_links, wait_for_held_edits
 
 JOB_QUERY = "SELECT state FROM job WHERE id = 3"
 
@@ -23,7 +23,7 @@ def rebuild_after_author_restore(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("north")
     fleet.add_devices("author", "reader")
     fleet.run_command("backup", "author", fleet.root / "author.backup")
-    time.sleep(3)
+    wait_for_depot_links(fleet)
     stop_server(fleet, "hq")
     fleet.execute_sql("author", "INSERT INTO job VALUES (3, 'billed', 30)")
     for site in "author", "reader":
@@ -49,9 +49,10 @@ def rebuild_after_author_restore(fleet: Fleet, is_control: bool) -> None:
     stop_server(fleet, "watch")
 
     exit_codes = [try_sync(fleet, "reader").returncode for _ in range(2)]
+    wait_for_held_edits(fleet, "hq")
     held = [fleet.query_rows(site, "SELECT reason, edit_count FROM syncline_quarantine") for site in ("reader", "hq")]
     fleet.run_command("quarantine", "hq", "--release", expected_code=None)
-    time.sleep(3)
+    poll_until(lambda: fleet.query_rows("hq", JOB_QUERY) == [("billed",)], 60)
     fleet.sync_all()
     check_equal(
         [fleet.query_rows(site, JOB_QUERY) for site in ("hq", "reader", "author")],

@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, get_skewed_environment, run_scenario, wait_until
+from support.depot_links import poll_until
 from support.sync_processes import JOB_SQL, corrupt_table, stop_server, try_sync
 
 
@@ -39,6 +40,7 @@ def recover_from_author(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("snapshot", "late", snapshot_file)
     result = fleet.run_command("recover", "hq", snapshot_file, expected_code=None)
     print(result.stderr)
+    poll_until(lambda: ("late",) in fleet.query_rows("hq", "SELECT state FROM job WHERE id = 1"), 60)
     outcome = (
         result.returncode,
         try_sync(fleet, "active").returncode,

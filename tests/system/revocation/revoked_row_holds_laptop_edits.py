@@ -12,13 +12,14 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.sync_processes import JOB_SQL, stop_server, try_sync
 from fleet import Fleet, SetupError, run_scenario
+from support.depot_links import wait_for_depot_links
 
 
 def edit_after_rebuild(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(JOB_SQL)
     fleet.add_depot("north")
     fleet.add_devices("a", "reader")
-    time.sleep(3)
+    wait_for_depot_links(fleet)
     stop_server(fleet, "hq")
     fleet.execute_sql("north", "INSERT INTO job VALUES (3, 'north', 30)")
     time.sleep(1)

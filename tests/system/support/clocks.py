@@ -16,7 +16,6 @@ from pathlib import Path
 from fleet import (
     HEADQUARTERS,
     Fleet,
-    SetupError,
     check_equal,
     check_open_promise,
     check_true,
@@ -180,9 +179,13 @@ def run_sync(fleet: Fleet, site: str, depot: str = HEADQUARTERS, expected_code: 
 def collect_row_clocks(clocks: FaketimeClocks, site: str, depot: str = HEADQUARTERS) -> None:
     """Insert an unrelated row and sync, which moves the horizon of `site` to 10 days ago."""
     clocks.execute_sql(site, "INSERT INTO job(note) VALUES ('unrelated')")
-    run_sync(clocks.fleet, site, depot)
-    if clocks.fleet.get_status(site)["collected_before_time"] is None:
-        raise SetupError(f"site={site} has collected_before_time=null")
+
+    def has_collected() -> bool:
+        run_sync(clocks.fleet, site, depot)
+        return clocks.fleet.get_status(site)["collected_before_time"] is not None
+
+    # The horizon also depends on the progress that the depots report in the background.
+    wait_until(has_collected, f"site={site} has a collected_before_time")
 
 
 def start_watch(clocks: FaketimeClocks, site: str, depot: str = HEADQUARTERS) -> None:

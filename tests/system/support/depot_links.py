@@ -1,6 +1,7 @@
 """Shared code of the depot reproductions: a rate-limiting TCP proxy and small queries."""
 
 import contextlib
+import json
 import queue
 import socket
 import sqlite3
@@ -8,7 +9,7 @@ import threading
 import time
 from collections.abc import Callable
 
-from fleet import Fleet, get_free_address
+from fleet import HEADQUARTERS, Fleet, get_free_address, wait_until
 
 
 class RateLimit:
@@ -134,8 +135,25 @@ def poll_until(condition: Callable[[], bool], timeout_s: float, interval_s: floa
     return True
 
 
+def wait_for_depot_links(fleet: Fleet) -> None:
+    """Wait until each running depot has the status report of every other, which only a link between depots delivers."""
+    depots = fleet.servers.keys() & fleet.addresses.keys()
+
+    def has_reports(depot: str) -> bool:
+        sites = json.loads(fleet.run_command("fleet", depot, "--json").stdout)["sites"]
+        return depots <= {HEADQUARTERS if s["role"] == "headquarters" else s["name"] for s in sites if s["release"]}
+
+    for depot in depots:
+        wait_until(lambda: has_reports(depot), f"{depot=} has the reports of {depots=}", 120)
+
+
 def count_rows(fleet: Fleet, site: str, table: str) -> int:
     return fleet.query_rows(site, f"SELECT count(*) FROM {table}")[0][0]
+
+
+def wait_for_held_edits(fleet: Fleet, depot: str) -> None:
+    """A depot merges, and so holds, a pushed batch only after it has acknowledged it."""
+    wait_until(lambda: count_rows(fleet, depot, "syncline_quarantine") > 0, f"{depot=} holds edits")
 
 
 def query_log_total(fleet: Fleet, site: str, expression: str) -> int:

@@ -9,6 +9,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.sync_processes import JOB_SQL, stop_server, try_sync
 from fleet import Fleet, check_true, run_scenario
+from support.depot_links import count_rows, poll_until, wait_for_depot_links
 
 
 def sync_after_depot_loss(fleet: Fleet, is_control: bool) -> None:
@@ -17,7 +18,7 @@ def sync_after_depot_loss(fleet: Fleet, is_control: bool) -> None:
     for depot in "north", *other_depots:
         fleet.add_depot(depot)
     fleet.add_devices("a")
-    time.sleep(3)
+    wait_for_depot_links(fleet)
     for depot in "hq", *other_depots:
         stop_server(fleet, depot)
     fleet.execute_sql("north", "INSERT INTO job VALUES (3, 'north', 30)")
@@ -30,7 +31,7 @@ def sync_after_depot_loss(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("revoke", "hq", "north", "--key-destroyed")
     time.sleep(8)
     exit_codes = [try_sync(fleet, "a").returncode for _ in range(2)]
-    time.sleep(2)
+    poll_until(lambda: exit_codes[-1] != 0 or count_rows(fleet, "hq", "job") == 3, 60)
     job_counts = [fleet.query_rows(site, "SELECT count(*) FROM job")[0][0] for site in ("a", "hq")]
     check_true(
         exit_codes[-1] != 0 or job_counts == [3, 3], f"a and hq have {job_counts} jobs after exit codes {exit_codes}"

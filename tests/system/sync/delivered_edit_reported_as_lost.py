@@ -8,6 +8,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.sync_processes import JOB_SQL, stop_server, try_sync
 from fleet import Fleet, check_true, run_scenario, wait_until
+from support.depot_links import wait_for_depot_links
 
 
 def sync_after_depot_loss(fleet: Fleet, is_control: bool) -> None:
@@ -16,7 +17,7 @@ def sync_after_depot_loss(fleet: Fleet, is_control: bool) -> None:
     for depot in "north", *other_depots:
         fleet.add_depot(depot)
     fleet.add_devices("author")
-    time.sleep(3)
+    wait_for_depot_links(fleet)
     for depot in "hq", *other_depots:
         stop_server(fleet, depot)
     fleet.execute_sql("author", "INSERT INTO job VALUES (3, 'new', 30)")

@@ -14,6 +14,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import HEADQUARTERS, Fleet, check_true, run_scenario, wait_until
+from support.depot_links import wait_for_held_edits
 
 SCHEMA_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, note TEXT, hours REAL);"
 SETTLE_DELAY_S = 3
@@ -59,6 +60,7 @@ def lose_first_batch(fleet: Fleet) -> None:
 def release_insert_after_drop(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(SCHEMA_SQL)
     lose_first_batch(fleet)
+    wait_for_held_edits(fleet, HEADQUARTERS)
     (missing,) = get_quarantine(fleet)["missing_predecessors"]
     fleet.run_command("skip", HEADQUARTERS, "--site", missing["author"], "--batch", missing["batch"])
     wait_until(lambda: count_lost_row_groups(fleet) == 1, "headquarters lists the update as lost_row")

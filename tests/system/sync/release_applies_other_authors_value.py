@@ -11,6 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.sync_processes import JOB_SQL, stop_server, try_sync
 from fleet import Fleet, SetupError, check_equal, run_scenario, wait_until
+from support.depot_links import poll_until, wait_for_depot_links, wait_for_held_edits
 
 PRICE_QUERY = "SELECT price FROM job WHERE id = 3"
 
@@ -19,7 +20,7 @@ def release_one_author(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(JOB_SQL)
     fleet.add_depot("north")
     fleet.add_devices("author", "reader")
-    time.sleep(3)
+    wait_for_depot_links(fleet)
     stop_server(fleet, "hq")
     fleet.execute_sql("author", "INSERT INTO job VALUES (3, 'billed', 30)")
     try_sync(fleet, "author", "north")
@@ -35,13 +36,14 @@ def release_one_author(fleet: Fleet, is_control: bool) -> None:
     fleet.start_server("hq")
     fleet.run_command("revoke", "hq", "north")
     fleet.sync_device("reader")
-    time.sleep(2)
+    wait_for_held_edits(fleet, "hq")
     fleet.run_command("quarantine", "hq", "--release", "author")
     time.sleep(2)
     wait_until(lambda: bool(fleet.query_rows("hq", PRICE_QUERY)), "hq applies the released INSERT")
     released_rows = fleet.query_rows("hq", PRICE_QUERY)
     for site in "author", "reader", "author", "reader":  # The author pushes its original INSERT again.
         fleet.sync_device(site)
+    poll_until(lambda: fleet.query_rows("hq", PRICE_QUERY) == [(30,)], 60)
     check_equal(
         (released_rows, [fleet.query_rows(site, PRICE_QUERY) for site in ("hq", "author", "reader")]),
         # Without the log only the author has price 30, so the released INSERT has the default.
