@@ -1,10 +1,13 @@
 """Shared steps of the reproductions in this directory."""
 
 import contextlib
+import os
 import socket
+import sqlite3
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 from fleet import Fleet, wait_until
 
@@ -48,6 +51,22 @@ def start_command(fleet: Fleet, name: str, command: str, site: str, *arguments: 
             env=fleet.environment,
         )
     return fleet.servers[name]
+
+
+def read_cpu_time_s(process: subprocess.Popen) -> float:
+    """Return the user and system time of `process`, which must not have been reaped."""
+    fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def begin_write_transaction(connection: sqlite3.Connection, process: subprocess.Popen) -> float:
+    """Take the write lock, and return the CPU seconds that `process` has used meanwhile.
+
+    Unlike the duration of the wait, that value does not grow with the machine's load.
+    """
+    start_cpu_time_s = read_cpu_time_s(process)
+    connection.execute("BEGIN IMMEDIATE")
+    return read_cpu_time_s(process) - start_cpu_time_s
 
 
 def read_log(fleet: Fleet, name: str) -> str:
