@@ -47,6 +47,9 @@ final class MergeLoop implements AutoCloseable {
   private WritePauseController.State waitState = WritePauseController.State.NOT_WAITING;
   private boolean isReplayTurn;
 
+  /** Whether the last step merged every batch that the log had at its start. */
+  private boolean hasMergedWholeLog;
+
   /**
    * What a step did.
    *
@@ -98,8 +101,10 @@ final class MergeLoop implements AutoCloseable {
     }
     MergeStart start = MergeStart.readState(replica.getDatabase());
     List<Interval> unapplied = listUnapplied(start.getVector(), replica.getSubscription());
-    waitState =
-        replica.getWritePauseController().updatePause(canPauseWrites && unapplied.isEmpty());
+    // On a busy site batches arrive during every merge. They are no backlog.
+    boolean isCaughtUp = unapplied.isEmpty() || hasMergedWholeLog;
+    hasMergedWholeLog = false;
+    waitState = replica.getWritePauseController().updatePause(canPauseWrites && isCaughtUp);
     boolean isMergeDue = canMerge && !unapplied.isEmpty();
     boolean triesReplay = isReplayTurn || !isMergeDue;
     MergeResult replayed = triesReplay ? replica.replayBatches() : new MergeResult();
@@ -113,8 +118,10 @@ final class MergeLoop implements AutoCloseable {
       Replica replica, MergeStart start, List<Interval> unapplied, boolean isReplayDone) {
     List<Interval> remaining = isReplayDone ? unapplied : null;
     try (BatchSelection selection = new BatchSelection(site.getDirectory())) {
-      selectBatches(selection, unapplied, replica.getMaxMergeEditCount());
-      return mergeSelection(replica, start, selection, remaining);
+      boolean isComplete = selectBatches(selection, unapplied, replica.getMaxMergeEditCount());
+      Step step = mergeSelection(replica, start, selection, remaining);
+      hasMergedWholeLog = isComplete;
+      return step;
     }
   }
 
@@ -171,7 +178,8 @@ final class MergeLoop implements AutoCloseable {
     return unapplied;
   }
 
-  private void selectBatches(
+  /** Returns false if a limit of the selection has excluded a batch. */
+  private boolean selectBatches(
       BatchSelection selection, List<Interval> unapplied, long maxEditCount) {
     LogReader reader = getLog().getReader();
     BatchCursor cursor = selection.openCursor(reader, unapplied);
@@ -180,7 +188,7 @@ final class MergeLoop implements AutoCloseable {
         logged = cursor.readNextBatch()) {
       try {
         if (!selection.addBatch(logged, maxEditCount)) {
-          break;
+          return false;
         }
       } catch (MalformedDataException e) {
         String problem =
@@ -192,6 +200,7 @@ final class MergeLoop implements AutoCloseable {
         cursor.skipStream(logged.streamId());
       }
     }
+    return true;
   }
 
   private Step createStep(
