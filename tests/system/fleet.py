@@ -115,6 +115,7 @@ class Fleet:
         """Run `command`. A `sync` that must succeed is repeated while its depot reaches no other.
 
         Depots connect in the background, and a round before then is complete but exits with ISOLATED_EXIT_CODE.
+        A fleet's only depot is never isolated, so there the first such round fails.
         """
         deadline = time.monotonic() + LINK_TIMEOUT_S
         while True:
@@ -127,7 +128,7 @@ class Fleet:
                 timeout=900,
             )
             is_isolated = (command, expected_code, result.returncode) == ("sync", 0, ISOLATED_EXIT_CODE)
-            if not is_isolated or time.monotonic() > deadline:
+            if not is_isolated or len(self.addresses) == 1 or time.monotonic() > deadline:
                 break
         if expected_code is not None and result.returncode != expected_code:
             raise SetupError(f"{command} {site}: exit {result.returncode}: {' '.join(result.stderr.split())[-400:]}")

@@ -8,7 +8,6 @@ Trigger: the counter is in an attached database in WAL mode. The control keeps i
 import contextlib
 import sqlite3
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
@@ -30,7 +29,7 @@ def increment_counter_twice(fleet: Fleet, is_control: bool) -> None:
                 call_application("execute", "c", f"ATTACH '{counter_path}' AS counters")
             call_application("execute", "c", "BEGIN")
             call_application("execute", "c", "SELECT value FROM local_counter")
-            time.sleep(3)
+            fleet.execute_sql("a", "BEGIN IMMEDIATE; COMMIT")  # Waits until the driver has released the lock.
             other_client.execute("UPDATE local_counter SET value = 2")
             reply = call_application("execute", "c", "UPDATE local_counter SET value = 2")
             if not reply.startswith("ERROR"):

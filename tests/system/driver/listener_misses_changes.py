@@ -5,10 +5,10 @@ The control makes the same change as a plain edit.
 """
 
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from support.depot_links import poll_until
 from support.java_clients import start_application
 from fleet import Fleet, check_true, run_scenario, wait_until
 
@@ -31,9 +31,14 @@ def change_rows(fleet: Fleet, is_control: bool) -> None:
         else:
             fleet.publish_migration("UPDATE job SET price = price * 100;")
         wait_until(lambda: fleet.query_rows("a", "SELECT DISTINCT price FROM job") == [(500,)], "the rows change")
-        time.sleep(5)
-        events = call_application("takeEvents")
-        check_true("change job" in events, f"every price changed from 5 to 500, and the listener got events={events}")
+        events: list[str] = []
+
+        def has_change_event() -> bool:
+            events.append(call_application("takeEvents"))
+            return "change job" in events[-1]
+
+        is_reported = poll_until(has_change_event, 60)
+        check_true(is_reported, f"every price changed from 5 to 500, and the listener got events={set(events)}")
 
 
 run_scenario(change_rows)

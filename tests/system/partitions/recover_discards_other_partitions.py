@@ -6,11 +6,12 @@ The control runs the same `recover` after the author has pushed.
 """
 
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_equal, run_scenario
+from fleet import Fleet, check_equal, run_scenario, wait_until
+from support.depot_links import poll_until
+from support.migrations import wait_for_corrections
 from support.partitions import start_regional_fleet
 from support.sync_processes import stop_server
 
@@ -38,7 +39,8 @@ def run_recovery(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("author", "INSERT INTO job VALUES ('northland', 2, 'open')")
     fleet.sync_device("author")
     fleet.execute_sql("hq", "INSERT INTO job VALUES ('northland', 3, 'dispatched')")
-    time.sleep(2)
+    wait_for_corrections(fleet, "author")
+    wait_until(lambda: fleet.get_status("hq")["pending_edit_count"] == 0, "hq seals its edit")
     expected_jobs = fleet.query_rows("hq", SOUTH_JOB_SQL)
     fleet.run_command("snapshot", "hq", snapshot)
     join_laptop(fleet, "north", "--snapshot", snapshot)
@@ -56,7 +58,7 @@ def run_recovery(fleet: Fleet, is_control: bool) -> None:
 
     for site in "author", "north", "author":
         print(fleet.run_command("sync", site).stdout.strip())
-    time.sleep(3)
+    poll_until(lambda: fleet.query_rows("hq", SOUTH_JOB_SQL) == expected_jobs, 60)
     join_laptop(fleet, "successor")
     for site in "author", "north", "successor":
         fleet.sync_device(site)

@@ -60,13 +60,13 @@ def read_cpu_time_s(process: subprocess.Popen) -> float:
 
 
 def begin_write_transaction(connection: sqlite3.Connection, process: subprocess.Popen) -> float:
-    """Take the write lock, and return the CPU seconds that `process` has used meanwhile.
+    """Take the write lock, and return the seconds of the wait, but at most the CPU time that `process` used in it.
 
-    Unlike the duration of the wait, that value does not grow with the machine's load.
+    The duration grows with the machine's load, and the CPU time with the number of running threads.
     """
-    start_cpu_time_s = read_cpu_time_s(process)
+    start_time, start_cpu_time_s = time.monotonic(), read_cpu_time_s(process)
     connection.execute("BEGIN IMMEDIATE")
-    return read_cpu_time_s(process) - start_cpu_time_s
+    return min(time.monotonic() - start_time, read_cpu_time_s(process) - start_cpu_time_s)
 
 
 def read_log(fleet: Fleet, name: str) -> str:
