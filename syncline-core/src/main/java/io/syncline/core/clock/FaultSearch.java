@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A clock can become wrong in a step, in a boot or in a sleep, and the uptime shows only the
  * step. A step to the right time is no fault. Of two explanations with one cost, the one with the
- * earlier true times is chosen.
+ * earlier true times is chosen, unless it contradicts a time service.
  */
 final class FaultSearch {
   /** Why the error changed in a span by another amount than the measured step. */
@@ -58,6 +59,9 @@ final class FaultSearch {
   private static final int REGRESSION_COST = 130;
   private static final int CORRECTING_RESUME_COST = 140;
   private static final int OTHER_COST = 150;
+
+  /** A time service decides between single faults. It counts as wrong if it needs a further one. */
+  private static final int MAX_CONFIRMATION_COST = 15;
 
   private static final int MAX_STATE_COUNT = 16;
 
@@ -102,6 +106,25 @@ final class FaultSearch {
 
   /** Returns the state at the check, and then the one after each span. */
   List<State> findStates() {
+    State last = findLastState(/* obeysTimeService= */ false).orElseThrow();
+    boolean isServiceRefused = check.isRefusal() && check.machine().isConfirmed();
+    if (!isServiceRefused && spans.stream().anyMatch(span -> span.end.machine().isConfirmed())) {
+      long maxCost = last.cost + MAX_CONFIRMATION_COST;
+      last =
+          findLastState(/* obeysTimeService= */ true)
+              .filter(state -> state.cost <= maxCost)
+              .orElse(last);
+    }
+    List<State> path = new ArrayList<>();
+    for (State state = last; state != null; state = state.previous) {
+      path.add(state);
+    }
+    Collections.reverse(path);
+    return path;
+  }
+
+  /** With {@code obeysTimeService}, the clock is right at each anchor that one has confirmed. */
+  private Optional<State> findLastState(boolean obeysTimeService) {
     int[] stepIndexes =
         IntStream.range(0, spans.size())
             .filter(index -> !isWithinSkew(spans.get(index).netStepMillis))
@@ -119,6 +142,9 @@ final class FaultSearch {
       Map<Long, State> successors = new HashMap<>();
       for (State state : states) {
         for (State next : listSuccessors(state, start, index, proposedMillis, isAfterSleep)) {
+          if (obeysTimeService && span.end.machine().isConfirmed() && !next.isRight()) {
+            continue;
+          }
           if (index < spans.size() - 1
               || !span.end.isCheck()
               || isWithinSkew(next.errorMillis - span.end.getErrorMillis())) {
@@ -132,12 +158,7 @@ final class FaultSearch {
       states = successors.values().stream().sorted(CHEAPEST_FIRST).limit(MAX_STATE_COUNT).toList();
       isAfterSleep &= !hasStep && span.isMeasured;
     }
-    List<State> path = new ArrayList<>();
-    for (State state = states.get(0); state != null; state = state.previous) {
-      path.add(state);
-    }
-    Collections.reverse(path);
-    return path;
+    return states.stream().findFirst();
   }
 
   /**

@@ -9,11 +9,16 @@ import java.util.OptionalLong;
  * @param slewMillis empty unless a clock error had been seen, because it is slow to read
  * @param isPhysical likewise false unless a clock error had been seen
  * @param isSynchronized whether a time service has confirmed the last step; likewise
+ * @param isConfirmed whether it has done so after the last boot and resume too
  */
 public record MachineState(
-    long sleepMillis, OptionalLong slewMillis, boolean isPhysical, boolean isSynchronized) {
+    long sleepMillis,
+    OptionalLong slewMillis,
+    boolean isPhysical,
+    boolean isSynchronized,
+    boolean isConfirmed) {
   public static final MachineState UNKNOWN =
-      new MachineState(0, OptionalLong.empty(), false, false);
+      new MachineState(0, OptionalLong.empty(), false, false, false);
 
   public static MachineState read(Clock clock, boolean hasSeenError) {
     return hasSeenError
@@ -21,8 +26,13 @@ public record MachineState(
             clock.getSleepMillis(),
             clock.measureSlewMillis(),
             clock.isPhysicalMachine(),
-            clock.isLastStepSynchronized())
-        : new MachineState(clock.getSleepMillis(), OptionalLong.empty(), false, false);
+            clock.measureConfirmationAgeMillis().isPresent(),
+            false)
+        : new MachineState(clock.getSleepMillis(), OptionalLong.empty(), false, false, false);
+  }
+
+  public MachineState withConfirmation() {
+    return new MachineState(sleepMillis, slewMillis, isPhysical, true, true);
   }
 
   /**

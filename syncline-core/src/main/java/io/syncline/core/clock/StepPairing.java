@@ -6,14 +6,15 @@ import io.syncline.core.clock.ClockEvent.Kind;
 import io.syncline.core.clock.FaultSearch.State;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Pairs each step that corrected the clock with the drift, sleep or boot that had made it wrong.
  *
  * <p>The uptime measures such a step but not its cause, so the other solvers would add it to the
  * error of every earlier or later edit. Here a drift or a wrong sleep is removed from the uptime,
- * and a correction in a boot without a check becomes a passed check. {@link FaultSearch} decides
- * which steps are corrections.
+ * and a correction or a time service's confirmation in a boot without a check becomes a passed
+ * check. {@link FaultSearch} decides which steps are corrections.
  */
 final class StepPairing {
   private StepPairing() {}
@@ -64,6 +65,10 @@ final class StepPairing {
       ClockEvent check, List<Span> spans, List<State> states) {
     boolean[] isCheckedBoot = markCheckedBoots(spans);
     long[] maxTrueMillis = computeMaxTrueTimes(check, spans, states);
+    boolean isServiceRight =
+        IntStream.range(0, spans.size())
+            .filter(index -> spans.get(index).end.machine().isConfirmed())
+            .allMatch(index -> states.get(index + 1).isRight());
     List<List<Span>> intervals = new ArrayList<>();
     List<Span> interval = new ArrayList<>();
     long minTrueMillis = check.getDepotMillis();
@@ -75,6 +80,7 @@ final class StepPairing {
               && !FaultSearch.isWithinSkew(span.netStepMillis)
               && after.cause() != FaultSearch.Cause.PAUSE
               && after.cause() != FaultSearch.Cause.OTHER;
+      boolean isConfirmed = isServiceRight && span.end.machine().isConfirmed();
       span =
           switch (after.cause()) {
             case FAST_RESUME -> span.addSleepGain(computeGain(spans, states, index));
@@ -85,7 +91,7 @@ final class StepPairing {
       interval.add(span);
       long wallMillis = span.end.sample().wallMillis();
       if (index < spans.size() - 1
-          && ((isCorrection && !isCheckedBoot[index])
+          && (((isCorrection || isConfirmed) && !isCheckedBoot[index])
               || (after.isRight()
                   && isSlowBoot(check, spans.get(index + 1), states.get(index + 2))))
           && wallMillis >= minTrueMillis - MAX_SKEW_MILLIS

@@ -46,11 +46,12 @@ public interface Clock {
   }
 
   /**
-   * Returns whether a time service has confirmed the wall time since its last step. Unlike {@link
-   * #isSynchronized}, the result is never cached. The first call loads a native library.
+   * Returns an upper bound on the time, without sleep, since a time service confirmed the wall
+   * time. Empty if none has since the last step or boot. Unlike {@link #isSynchronized}, the result
+   * is never cached. The first call loads a native library.
    */
-  default boolean isLastStepSynchronized() {
-    return false;
+  default OptionalLong measureConfirmationAgeMillis() {
+    return OptionalLong.empty();
   }
 
   /**

@@ -18,6 +18,9 @@ final class PosixClocks {
   /** Linux sets {@code maxerror} to this value at each step, and only a time service lowers it. */
   private static final long UNSYNCHRONIZED_ERROR_MICROS = 16_000_000;
 
+  /** Linux adds this to {@code maxerror} in each second, except during a sleep. */
+  private static final long ERROR_MICROS_PER_SECOND = 500;
+
   private PosixClocks() {}
 
   /**
@@ -35,14 +38,18 @@ final class PosixClocks {
     }
   }
 
-  /** Reads {@code adjtimex}. False if the call fails, or the native library cannot be loaded. */
-  static boolean isLinuxClockSynchronized() {
+  /** Reads Linux's {@code adjtimex}. Empty also if the call or the native library fails. */
+  static OptionalLong measureConfirmationAgeMillis() {
     try (Memory timex = new Memory(TIMEX_BYTE_COUNT)) {
       timex.clear(); // With modes=0 the call changes nothing.
-      return NativeLibrary.getProcess().getFunction("adjtimex").invokeInt(new Object[] {timex}) >= 0
-          && timex.getNativeLong(3L * NativeLong.SIZE).longValue() < UNSYNCHRONIZED_ERROR_MICROS;
+      int state =
+          NativeLibrary.getProcess().getFunction("adjtimex").invokeInt(new Object[] {timex});
+      long maxErrorMicros = timex.getNativeLong(3L * NativeLong.SIZE).longValue();
+      return state >= 0 && maxErrorMicros < UNSYNCHRONIZED_ERROR_MICROS
+          ? OptionalLong.of((maxErrorMicros / ERROR_MICROS_PER_SECOND + 1) * 1000)
+          : OptionalLong.empty();
     } catch (LinkageError | RuntimeException e) {
-      return false;
+      return OptionalLong.empty();
     }
   }
 

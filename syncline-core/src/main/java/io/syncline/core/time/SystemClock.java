@@ -78,8 +78,8 @@ final class SystemClock implements Clock {
   }
 
   @Override
-  public boolean isLastStepSynchronized() {
-    return !IS_WINDOWS && !IS_MAC && PosixClocks.isLinuxClockSynchronized();
+  public OptionalLong measureConfirmationAgeMillis() {
+    return IS_WINDOWS || IS_MAC ? OptionalLong.empty() : PosixClocks.measureConfirmationAgeMillis();
   }
 
   @Override

@@ -18,6 +18,7 @@ final class SteppableClock implements Clock {
   private boolean hasRawClock;
   private boolean isPhysical;
   private boolean isSynchronized;
+  private long confirmationAwakeMillis;
 
   /** Models a platform that measures slewing. */
   void enableRawClock() {
@@ -67,7 +68,13 @@ final class SteppableClock implements Clock {
   /** Steps to the true time, as a time service does. */
   void synchronizeClock() {
     errorMillis = 0;
+    confirmClock();
+  }
+
+  /** Models a time server that agrees with the clock, whatever its error. */
+  void confirmClock() {
     isSynchronized = true;
+    confirmationAwakeMillis = monotonicMillis - sleepMillis;
   }
 
   /** Changes the wall clock and the monotonic time equally. */
@@ -106,8 +113,10 @@ final class SteppableClock implements Clock {
   }
 
   @Override
-  public boolean isLastStepSynchronized() {
-    return isSynchronized;
+  public OptionalLong measureConfirmationAgeMillis() {
+    return isSynchronized
+        ? OptionalLong.of(monotonicMillis - sleepMillis - confirmationAwakeMillis + 1_000)
+        : OptionalLong.empty();
   }
 
   @Override

@@ -33,6 +33,9 @@ final class ClockSamples {
         wall_millis INTEGER NOT NULL, origin_id INTEGER NOT NULL, uptime_millis INTEGER NOT NULL,
         offset_millis INTEGER NOT NULL)""";
 
+  /** The value of {@code is_synchronized} for {@link MachineState#isConfirmed}. */
+  private static final int CONFIRMED_VALUE = 2;
+
   private final Database database;
   private final Clock clock;
 
@@ -144,6 +147,9 @@ final class ClockSamples {
    */
   void recordEvent(Kind kind, long offsetMillis, @Nullable ClockSample depotSample) {
     MachineState machine = MachineState.read(clock, hasSeenError(offsetMillis));
+    if (kind != Kind.ACCEPTANCE && isClockConfirmed(machine)) {
+      machine = machine.withConfirmation();
+    }
     ClockEvent event =
         new ClockEvent(getLastSequence(), kind, ClockSample.read(clock), offsetMillis, machine);
     // After another process has stored an event, the earlier reading would be out of order.
@@ -158,6 +164,34 @@ final class ClockSamples {
     } else {
       removeRedundantEvents();
     }
+  }
+
+  /**
+   * Returns whether a time service has confirmed the clock since its last step, boot and resume. A
+   * confirmation outlasts a sleep, whose end the kernel does not report. So after a sleep it counts
+   * only if it follows a stored event that follows the sleep.
+   */
+  private boolean isClockConfirmed(MachineState machine) {
+    Uptime uptime = clock.getUptime();
+    long minSleepMillis = machine.sleepMillis() - ClockSample.ANCHOR_INTERVAL_MILLIS;
+    if (!machine.isSynchronized()
+        && findLastEvent("WHERE kind = 'ACCEPTANCE'")
+            .filter(check -> check.sample().uptime().originId() == uptime.originId())
+            .map(check -> check.machine().sleepMillis() > minSleepMillis)
+            .orElse(false)) {
+      return false; // The check dates this event, so the native library need not be loaded.
+    }
+    OptionalLong ageMillis = clock.measureConfirmationAgeMillis();
+    return ageMillis.isPresent()
+        && (minSleepMillis < 0
+            || database.queryLong(
+                    """
+                    SELECT EXISTS (SELECT 1 FROM _syncline_clock_event
+                      WHERE origin_id = ? AND sleep_millis > ? AND uptime_millis <= ?)""",
+                    uptime.originId(),
+                    minSleepMillis,
+                    uptime.millis() - ageMillis.getAsLong())
+                != 0);
   }
 
   /** Returns whether a depot or the uptime has shown an error since the last passed check. */
@@ -351,7 +385,8 @@ final class ClockSamples {
     }
     if (Math.abs(previous.measureSlew(event)) >= ClockSample.ANCHOR_INTERVAL_MILLIS
         || previous.hasSleptUntil(event)
-        || (event.machine().isSynchronized() && !previous.machine().isSynchronized())) {
+        || (event.machine().isSynchronized() && !previous.machine().isSynchronized())
+        || (event.machine().isConfirmed() && !previous.machine().isConfirmed())) {
       return false;
     }
     long earlierEditMillis = readLastEditMillisBetween(previous, event);
@@ -392,7 +427,8 @@ final class ClockSamples {
             row.getLong(6),
             row.isNull(7) ? OptionalLong.empty() : OptionalLong.of(row.getLong(7)),
             row.getBoolean(8),
-            row.getBoolean(9)));
+            row.getLong(9) != 0,
+            row.getLong(9) == CONFIRMED_VALUE));
   }
 
   private void insertEvent(ClockEvent event) {
@@ -412,7 +448,7 @@ final class ClockSamples {
         machine.sleepMillis(),
         machine.slewMillis().isPresent() ? machine.slewMillis().getAsLong() : null,
         machine.isPhysical() ? 1 : 0,
-        machine.isSynchronized() ? 1 : 0);
+        machine.isConfirmed() ? CONFIRMED_VALUE : machine.isSynchronized() ? 1 : 0);
     lastReading = createReading(event.sequence(), event.sample());
     lastEventId = getLastEventId();
   }

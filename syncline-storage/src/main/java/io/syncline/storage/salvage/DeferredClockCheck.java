@@ -27,6 +27,7 @@ public record DeferredClockCheck(List<ClockEvent> events, FleetStep fleetStep) {
 
   private static final int PHYSICAL_FLAG = 1;
   private static final int SYNCHRONIZED_FLAG = 2;
+  private static final int CONFIRMED_FLAG = 4;
 
   public void writeContent(OutputStream stream) throws IOException {
     DataOutputStream output = new DataOutputStream(stream);
@@ -46,7 +47,8 @@ public record DeferredClockCheck(List<ClockEvent> events, FleetStep fleetStep) {
       }
       output.writeByte(
           (event.machine().isPhysical() ? PHYSICAL_FLAG : 0)
-              | (event.machine().isSynchronized() ? SYNCHRONIZED_FLAG : 0));
+              | (event.machine().isSynchronized() ? SYNCHRONIZED_FLAG : 0)
+              | (event.machine().isConfirmed() ? CONFIRMED_FLAG : 0));
     }
     output.flush();
   }
@@ -79,6 +81,10 @@ public record DeferredClockCheck(List<ClockEvent> events, FleetStep fleetStep) {
         input.readBoolean() ? OptionalLong.of(input.readLong()) : OptionalLong.empty();
     int flags = input.readByte();
     return new MachineState(
-        sleepMillis, slewMillis, (flags & PHYSICAL_FLAG) != 0, (flags & SYNCHRONIZED_FLAG) != 0);
+        sleepMillis,
+        slewMillis,
+        (flags & PHYSICAL_FLAG) != 0,
+        (flags & SYNCHRONIZED_FLAG) != 0,
+        (flags & CONFIRMED_FLAG) != 0);
   }
 }
