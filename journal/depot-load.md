@@ -98,3 +98,4 @@ leaves the share of gossip unchanged. Together, the two prototypes passed the sy
 
 Neither failure was isolated, so the second can be a defect of the prototype. The first is probably the limit of 2,048 TLS handshakes, above which the oldest is closed.
 A queue of rounds cannot order connections that have not authenticated, so the next attempt should begin there.
+A laptop now [retries a handshake that the depot has closed](bugs/evicted-handshake-fails-sync.md).

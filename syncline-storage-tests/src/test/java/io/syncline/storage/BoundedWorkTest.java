@@ -318,6 +318,35 @@ class BoundedWorkTest {
     assertThat(counts.lockedCount - laptopCounts.lockedCount).isLessThan(60_000);
   }
 
+  /** A live edit merges only between two calls of {@link Replica#replayBatches}. */
+  @Tag("full")
+  @Test
+  @ExpectedFailure("bound11")
+  void replayOfHugeTransactionTakesSeveralStepsAndOneCommit() {
+    int editCount = 600_000; // Above the 500,000 edits of one step.
+    fleet.publishMigration("CREATE TABLE job(id INTEGER PRIMARY KEY)");
+    Replica ana = fleet.createReplica();
+    Replica ben = fleet.joinFrom(ana);
+    Batch predecessor = fleet.commitBatch(ana, "INSERT INTO job VALUES (0)");
+    mergeBatches(
+        ben,
+        fleet.commitBatch(ana, formatSeries(editCount) + "INSERT INTO job SELECT i FROM series"));
+    if (mergeBatches(ben, predecessor).getAppliedEditCount() != 1) {
+      throw new IllegalStateException("the merge has applied the held transaction");
+    }
+
+    ben.replayBatches();
+
+    assertThat(queryRows(ben, "SELECT count(*) FROM job"))
+        .as("rows after the first step")
+        .containsExactly("1");
+    for (int stepIndex = 0; stepIndex < 100; stepIndex++) {
+      ben.replayBatches();
+      assertThat(ben.getDatabase().queryLong("SELECT count(*) FROM job")).isIn(1L, editCount + 1L);
+    }
+    assertThat(ben.getStatus().quarantinedEditCount()).isZero();
+  }
+
   private Replica createParts() {
     fleet.publishMigration("CREATE TABLE part(id INTEGER PRIMARY KEY, price INTEGER)");
     Replica replica = fleet.createReplica();

@@ -57,7 +57,7 @@ final class AlternativeDepotProbe implements DepotDialer.Listener {
   }
 
   @Override
-  public void onConnectionFailure(Address address, RuntimeException failure) {}
+  public void onConnectionFailure(DepotDialer.Attempt attempt, RuntimeException failure) {}
 
   @Override
   public void onNoAddressLeft() {}

@@ -31,7 +31,7 @@ final class DepotDialer {
     /** The other attempts are closed, and their addresses are back in the queue. */
     void onConnection(Attempt attempt);
 
-    void onConnectionFailure(Address address, RuntimeException failure);
+    void onConnectionFailure(Attempt attempt, RuntimeException failure);
 
     void onNoAddressLeft();
   }
@@ -109,7 +109,7 @@ final class DepotDialer {
 
   private void failAttempt(Attempt attempt, RuntimeException failure) {
     if (attempts.remove(attempt)) {
-      listener.onConnectionFailure(attempt.address(), failure);
+      listener.onConnectionFailure(attempt, failure);
       startAttempts();
     }
   }

@@ -160,9 +160,12 @@ final class Failover<T> implements DepotDialer.Listener {
   }
 
   @Override
-  public void onConnectionFailure(Address address, RuntimeException failure) {
-    recordFailure(
-        address, failure, dialingHeartbeatCount >= SILENT_HEARTBEAT_COUNT && failedPassCount == 0);
+  public void onConnectionFailure(DepotDialer.Attempt failed, RuntimeException failure) {
+    boolean isSilent = dialingHeartbeatCount >= SILENT_HEARTBEAT_COUNT << failedPassCount;
+    // A depot at its limit of TLS handshakes closes the oldest. A refused socket has sent nothing.
+    boolean hasStartedHandshake =
+        failed.handshake().getLink().getConnection().getSentByteCount() > 0;
+    recordFailure(failed.address(), failure, isSilent ? failedPassCount == 0 : hasStartedHandshake);
   }
 
   @Override

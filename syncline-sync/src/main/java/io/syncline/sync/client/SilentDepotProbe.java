@@ -60,7 +60,7 @@ final class SilentDepotProbe implements DepotDialer.Listener {
   }
 
   @Override
-  public void onConnectionFailure(Address address, RuntimeException failure) {}
+  public void onConnectionFailure(DepotDialer.Attempt attempt, RuntimeException failure) {}
 
   @Override
   public void onNoAddressLeft() {}
