@@ -48,7 +48,7 @@ A pair proves that one of its histories goes wrong. Which one is a choice, and t
 | open6, two steps | One step is more common than two, and the other outcome would move the edit by more than its error |
 | time22, slow | A slow clock usually lasts through a sleep, and its edits would stay slow |
 
-The proofs cover these readings, not each case of a bug. **They assume that no time service is in reach.** With one, `maxerror` after a resume or boot decides time6, the backward step of time20 and time22 after a boot.
+The proofs cover these readings, not each case of a bug. **They assume that no time service is in reach.** With one, `maxerror` after a resume or boot decides time6, time22 and the backward step of time20.
 [That is built](bugs/time6-confirmed-edit-moves-back.md), but a resume does not reset `maxerror`, so the first anchor after a sleep proves nothing. Windows and macOS also know whether they are synchronized, which Syncline does not read.
 
 An independent, model-run review checked the first version. It found that a shutdown told the histories of "open4, boot" apart, and that time6's boot and time22 had no pair. Those four rows were written afterwards.

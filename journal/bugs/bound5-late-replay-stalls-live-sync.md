@@ -9,3 +9,4 @@
   Saves proceed meanwhile ([bound8](bound8-large-batch-blocks-saves.md)).
 - **Cost.** One short write transaction for each such point.
 - **Tests.** `sync/late_replay_stalls_live_sync.py` counts the late edits that apply while a live edit waits.
+  `BoundedWorkTest.replayOfHugeTransactionTakesSeveralStepsAndOneCommit` is the expected failure for one huge transaction (bound11).

@@ -7,7 +7,7 @@
   second that the machine is awake, which bounds the confirmation's age. It counts if it follows a stored anchor of the same waking period, or if the boot has had no sleep.
   `FaultSearch` searches again with those anchors right, and takes that result unless it needs a further fault. So a wrong time server that a depot or its own step exposes changes nothing.
 - **Rejected.** A confirmed anchor as a passed check: edits under a fast time server would keep their advantage. `maxerror` alone: it outlasts a fast resume.
-- **Still open.** A waking period with one anchor, or without a confirmation between two anchors; Windows and macOS; a known error that a resume corrects (time22), whose explanation costs a further fault.
+- **Still open.** A waking period with one anchor, or without a confirmation between two anchors; Windows and macOS. Without a confirmation, the proofs apply.
 - **Cost.** `is_synchronized` can be 2. On Linux, a process loads the native library at its first anchor after a boot or sleep without a passed check; not measured.
   A fast time server's error that only a later boot or resume shows is no longer taken off the confirmed edits. No real time service was run; the kernel's behavior is from its source.
-- **Tests.** `clocks/time_service_confirms_right_edit.py`, `TimeServiceConfirmationTest`.
+- **Tests.** `clocks/time_service_confirms_right_edit.py`, `TimeServiceConfirmationTest`, `CorrectedClockFuzzTest.movesNoEditBeforeAConfirmation`.

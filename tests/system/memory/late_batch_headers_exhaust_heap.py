@@ -27,9 +27,13 @@ def merge_late_batches(fleet: Fleet, is_control: bool) -> None:
     if fleet.query_rows("reader", "SELECT count(*) FROM visit") != [(0,)]:
         raise SetupError("site=reader has not held the late batches")
     os.environ["JAVA_OPTS"] = "-Xms32m -Xmx32m -Xmn4m -XX:+ExitOnOutOfMemoryError"
+    # Headquarters lacks these rows, so sync can exit with a warning about the difference.
     result = fleet.run_command("sync", "reader", expected_code=None)
-    check_equal(result.returncode, 0, f"exit code of sync ({(result.stdout + result.stderr)[-400:]})")
-    check_equal(fleet.query_rows("reader", "SELECT count(*) FROM visit"), [(batch_count,)], "rows of site=reader")
+    check_equal(
+        fleet.query_rows("reader", "SELECT count(*) FROM visit"),
+        [(batch_count,)],
+        f"rows of site=reader ({(result.stdout + result.stderr)[-200:].strip()})",
+    )
 
 
 run_scenario(merge_late_batches)

@@ -109,10 +109,10 @@ final class FaultSearch {
     State last = findLastState(/* obeysTimeService= */ false).orElseThrow();
     boolean isServiceRefused = check.isRefusal() && check.machine().isConfirmed();
     if (!isServiceRefused && spans.stream().anyMatch(span -> span.end.machine().isConfirmed())) {
-      long maxCost = last.cost + MAX_CONFIRMATION_COST;
+      long maxCost = computeFaultCost(last) + MAX_CONFIRMATION_COST;
       last =
           findLastState(/* obeysTimeService= */ true)
-              .filter(state -> state.cost <= maxCost)
+              .filter(state -> computeFaultCost(state) <= maxCost)
               .orElse(last);
     }
     List<State> path = new ArrayList<>();
@@ -121,6 +121,19 @@ final class FaultSearch {
     }
     Collections.reverse(path);
     return path;
+  }
+
+  /** A correcting resume is rarer than a correcting reboot, but it is no further fault either. */
+  private static long computeFaultCost(State last) {
+    long cost = last.cost;
+    for (State state = last; state.previous != null; state = state.previous) {
+      boolean endsSlowClock = state.isRight() && state.previous.errorMillis < -MAX_SKEW_MILLIS;
+      if (state.cause == Cause.CORRECTING_RESUME
+          || (state.cause == Cause.FAST_RESUME && endsSlowClock)) {
+        cost -= state.cost - state.previous.cost - CORRECTING_REBOOT_COST;
+      }
+    }
+    return cost;
   }
 
   /** With {@code obeysTimeService}, the clock is right at each anchor that one has confirmed. */

@@ -9,6 +9,7 @@ import io.syncline.core.util.Text;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * <p>The invariant: an edit under a right clock keeps its time, an edit under a fast clock gains
  * nothing, and no edit moves further than the error. One exception is a limit of docs/clocks.md: a
  * right edit moves back by a fast boot's or resume's error if an earlier boot or sleep, with no
- * step or check since, can have begun that error.
+ * step, check or confirmation since, can have begun that error.
  */
 class CorrectedClockFuzzTest extends RestampingTestBase {
   private static final int SEED_COUNT = Integer.getInteger("seedCount", 150);
@@ -39,6 +40,9 @@ class CorrectedClockFuzzTest extends RestampingTestBase {
   private final List<Long> errorsMillis = new ArrayList<>();
   private final List<String> steps = new ArrayList<>();
   private boolean hasDrifted;
+
+  /** Decides before which edits a time service confirms a right clock; null if it never does. */
+  private @Nullable Random serviceRandom;
 
   /** The first edit after the earliest sleep or boot that no step follows, or -1. */
   private int firstAmbiguousIndex;
@@ -71,6 +75,13 @@ class CorrectedClockFuzzTest extends RestampingTestBase {
     }
     assertThat(exactEditCount).isGreaterThan(3 * SEED_COUNT);
     assertThat(violations.stream().limit(3)).as("violationCount=%d", violations.size()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void movesNoEditBeforeAConfirmation(boolean isPhysical, boolean hasOneError) {
+    serviceRandom = new Random(0);
+    movesOnlyEditsUnderAnError(isPhysical, hasOneError);
   }
 
   /** No anchor follows a correction in its boot, so only the edits' times show it. */
@@ -252,6 +263,13 @@ class CorrectedClockFuzzTest extends RestampingTestBase {
 
   /** An edit keeps a tolerated error, and can keep a slow one. */
   private void commitEdit(long delayMillis) {
+    if (serviceRandom != null && clock.getError() == 0 && serviceRandom.nextInt(3) == 0) {
+      steps.add("confirmation");
+      outbox.anchorClock();
+      clock.advanceTime(2 * MINUTE);
+      clock.confirmClock();
+      firstAmbiguousIndex = -1;
+    }
     steps.add("edit" + trueMillis.size());
     clock.advanceTime(delayMillis);
     outbox.anchorClock();

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The invariant: an edit keeps its time if an anchor shows that a time service confirmed the clock
@@ -79,12 +78,13 @@ class TimeServiceConfirmationTest extends RestampingTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {ERROR_MILLIS, -ERROR_MILLIS})
-  void keepsConfirmedEditBetweenACorrectingBootAndAReboot(long errorMillis) {
+  @CsvSource({"RESUME, 1", "RESUME, -1", "BOOT, 1", "BOOT, -1"})
+  void keepsConfirmedEditBetweenACorrectingRestartAndAReboot(Restart restart, int errorSign) {
     clock.advanceTime(5 * HOUR);
-    clock.setError(errorMillis);
+    clock.setError(errorSign * ERROR_MILLIS);
+    commitEdits(/* isConfirmed= */ false);
     recordRefusal();
-    restartMachine(Restart.BOOT, 0);
+    restartMachine(restart, 0);
     commitEdits(/* isConfirmed= */ true);
     restartMachine(Restart.BOOT, 0);
 
