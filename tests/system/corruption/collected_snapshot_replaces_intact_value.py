@@ -37,7 +37,8 @@ def load_collected_snapshot(fleet: Fleet, is_control: bool) -> None:
     try_sync(fleet, "a", "north")
     check_rebuilt(fleet, "a")
     values = fleet.query_rows("a", NOTE_SQL) + fleet.query_rows("a", "SELECT site_row FROM syncline_differences")
-    check_true("'new'" in str(values), f"site=a neither shows nor holds the intact value: {values=}")
+    is_kept = ("new",) in values or ("\"note\" = 'new'",) in values
+    check_true(is_kept, f"site=a neither shows nor holds the intact value: {values=}")
 
 
 run_scenario(load_collected_snapshot)

@@ -153,19 +153,15 @@ final class SnapshotCrossCheck {
           () -> {
             hasCommonHistory =
                 new Collector(database, schema, replica.getOutbox(), clock)
-                        .chooseSnapshotMode(snapshot)
-                    != Collector.SnapshotMode.REPLACE;
-            if (hasCommonHistory || isRebuild) {
-              snapshot.callInSnapshot(
-                  () -> {
-                    // The snapshot can have unmerged edits before this site's horizon.
-                    CommonHistory history =
-                        new CommonHistory(database, snapshot, /* hasOldEdits= */ false);
-                    compareTables(snapshot, snapshotCatalog, history);
-                    return true;
-                  });
-            }
-            return true;
+                    .hasCommonHistory(snapshot);
+            return snapshot.callInSnapshot(
+                () -> {
+                  // The snapshot can have unmerged edits before this site's horizon.
+                  CommonHistory history =
+                      new CommonHistory(database, snapshot, /* hasOldEdits= */ false);
+                  compareTables(snapshot, snapshotCatalog, history);
+                  return true;
+                });
           });
     }
   }
@@ -205,12 +201,20 @@ final class SnapshotCrossCheck {
     RowState own = difference.clock();
     RowState other = difference.snapshotClock();
     for (Column column : difference.columns()) {
-      if (canBeSameWrite(getWriteTime(own, column), getWriteTime(other, column), history)
+      Timestamp time = getWriteTime(own, column);
+      Timestamp otherTime = getWriteTime(other, column);
+      if (canBeSameWrite(time, otherTime, history)
+          && (hasCommonHistory || isDated(column, time, otherTime))
           && (column.derivation() == null || containsWrites(own, other, history))) {
         return true;
       }
     }
     return isRebuild && difference.columns().isEmpty();
+  }
+
+  /** Returns whether both values are of one write, whatever else either side has merged. */
+  private static boolean isDated(Column column, Timestamp time, Timestamp otherTime) {
+    return column.derivation() == null && time.clock() != 0 && time.equals(otherTime);
   }
 
   private static Timestamp getWriteTime(RowState row, Column column) {
@@ -301,11 +305,8 @@ final class SnapshotCrossCheck {
                   && containsWrites(other, state, history)
               : edits == null
                   || (edits.deleteTime() == null && edits.findCell(column.id()) == null);
-      boolean isDated =
-          column.derivation() == null
-              && cell.timestamp().clock() != 0
-              && cell.timestamp().equals(otherCell.timestamp());
-      if (isComparable && (hasCommonHistory || isDated)) {
+      if (isComparable
+          && (hasCommonHistory || isDated(column, cell.timestamp(), otherCell.timestamp()))) {
         isRowDisputed = true;
         addDispute(row, cell, otherCell, history, disputes);
       }

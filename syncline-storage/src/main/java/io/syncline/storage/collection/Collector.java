@@ -184,16 +184,27 @@ public final class Collector {
     }
   }
 
+  /**
+   * Returns whether this site and {@code snapshot} each have the edits whose clocks the other may
+   * have collected, in the partitions that both hold.
+   */
+  public boolean hasCommonHistory(Database snapshot) {
+    HistorySource site = HistorySource.readSource(database);
+    Subscription subscription = new PartitionStore(database).getSubscription();
+    Subscription snapshotSubscription = new PartitionStore(snapshot).getSubscription();
+    return HistorySource.readSource(snapshot).coversCut(database, snapshotSubscription)
+        && site.coversCut(
+            snapshot, subscription.covers(snapshotSubscription) ? Subscription.ALL : subscription)
+        && !site.horizon().exceedsHorizon(findUnsentLimit(snapshot));
+  }
+
   /** Call it in the transaction that loads {@code snapshot}, before any change. */
   public SnapshotMode chooseSnapshotMode(Database snapshot) {
     HistorySource site = HistorySource.readSource(database);
     HistorySource source = HistorySource.readSource(snapshot);
     Subscription subscription = new PartitionStore(database).getSubscription();
     Subscription snapshotSubscription = new PartitionStore(snapshot).getSubscription();
-    if (!subscription.covers(snapshotSubscription)
-        || !source.coversCut(database, snapshotSubscription)
-        || !site.coversCut(snapshot)
-        || site.horizon().exceedsHorizon(findUnsentLimit(snapshot))) {
+    if (!subscription.covers(snapshotSubscription) || !hasCommonHistory(snapshot)) {
       return SnapshotMode.REPLACE;
     }
     return source.horizon().exceedsHorizon(site.horizon())
