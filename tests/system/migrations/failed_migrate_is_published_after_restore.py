@@ -17,7 +17,7 @@ from support.recovery import stop_server
 COLUMNS_SQL = "SELECT name FROM pragma_table_info('job')"
 
 
-def restore_after_failed_migration(fleet: Fleet, is_control: bool) -> None:
+def restore_after_failed_migration(fleet: Fleet, is_control: bool, is_directory_lost: bool = False) -> None:
     if shutil.which("strace") is None:
         raise MissingPrerequisite("strace is missing")
     fleet.start_headquarters(SCHEMA_SQL)
@@ -33,11 +33,13 @@ def restore_after_failed_migration(fleet: Fleet, is_control: bool) -> None:
     fleet.kill_server("north")
     tracer.wait()
     if result.returncode == 0:
-        return  # The kill has missed the acceptance, so the script is listed as a race.
+        return  # The kill has missed the acceptance, and the migration is published.
     if "cannot reserve the publication" not in result.stderr:
         raise SetupError(f"migrate failed with stderr={result.stderr}")
     stop_server(fleet, HEADQUARTERS)
     if not is_control:
+        if is_directory_lost:
+            shutil.rmtree(fleet.root / HEADQUARTERS)
         fleet.run_command("restore", HEADQUARTERS, backup_file)
     fleet.start_server("north")
     fleet.start_server(HEADQUARTERS)
@@ -53,4 +55,5 @@ def restore_after_failed_migration(fleet: Fleet, is_control: bool) -> None:
     check_equal(fleet.query_rows(HEADQUARTERS, COLUMNS_SQL), [("id",), ("hours",), ("note",)], "the columns at site=hq")
 
 
-run_scenario(restore_after_failed_migration)
+if __name__ == "__main__":
+    run_scenario(restore_after_failed_migration)

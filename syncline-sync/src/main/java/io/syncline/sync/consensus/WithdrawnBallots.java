@@ -40,6 +40,21 @@ public final class WithdrawnBallots {
         });
   }
 
+  /**
+   * Takes over the ballots of {@code source}, the file that this one replaces in a restore. They
+   * count once this chain has reached their position.
+   */
+  public void copyFrom(ControlStore source) {
+    byte[] state = source.readLocalState(STATE_NAME);
+    if (state.length > 0) {
+      store.callInTransaction(
+          view -> {
+            store.writeLocalState(STATE_NAME, state);
+            return true;
+          });
+    }
+  }
+
   private Set<Long> readNumbers(int position) {
     ByteReader reader = new ByteReader(store.readLocalState(STATE_NAME));
     Set<Long> numbers = new HashSet<>();

@@ -17,6 +17,7 @@ import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.rebuild.LogReplay;
 import io.syncline.storage.salvage.DeferredEditMarker;
 import io.syncline.storage.salvage.ReplicaSalvage;
+import io.syncline.sync.consensus.WithdrawnBallots;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.files.DurableFiles;
@@ -263,14 +264,15 @@ public final class Backup {
   }
 
   /**
-   * The directory can know revocations that are newer than the backup. Its publications are not
-   * kept, because a restore is also the remedy for a forked chain.
+   * The directory can know revocations and failed publications that are newer than the backup. Its
+   * publications are not kept, because a restore is also the remedy for a forked chain.
    */
   private static void keepSignedRecords(SiteLayout layout, SiteLayout staged, Clock clock) {
     CredentialsFile identity = CredentialsFile.read(staged.getIdentityFile());
     try (ControlStore current = ControlStore.open(layout.getControlFile(), identity, clock);
         ControlStore restored = ControlStore.open(staged.getControlFile(), identity, clock)) {
       restored.copyUnorderedRecords(current);
+      new WithdrawnBallots(restored).copyFrom(current);
       // A repeated restore needs them to migrate the backup to the version of the unsent edits.
       current.exportResidualBlocks().forEachRemaining(restored::importRecords);
     } catch (SynclineException e) {
