@@ -126,10 +126,20 @@ public final class ExportReplay implements AutoCloseable {
 
   /**
    * Sets the source of a depot's snapshot, which dates the site's values for the edits before its
-   * horizon. The first such edit calls it. The caller deletes the file after {@link #close}.
+   * horizon. The caller deletes the file after {@link #close}.
+   *
+   * @param statementSqls the script's statements, as far as they are known. If one has such an
+   *     edit, the source is called now, before the script takes the write lock. Otherwise the first
+   *     such edit calls it
    */
-  public void setSnapshotSource(Supplier<Optional<Path>> snapshotSource) {
+  public void setSnapshotSource(
+      Supplier<Optional<Path>> snapshotSource, Stream<String> statementSqls) {
     snapshotTimestamps = new SnapshotTimestamps(replica.getSchema(), snapshotSource);
+    long horizonClock = GarbageCollectionHorizon.readHorizon(replica.getDatabase()).clock();
+    if (horizonClock > 0
+        && statementSqls.anyMatch(sql -> ExportedEdit.hasClockBefore(sql, horizonClock))) {
+      snapshotTimestamps.requestSnapshot();
+    }
   }
 
   /** Returns whether {@code sql} is the statement at which a replay starts. */

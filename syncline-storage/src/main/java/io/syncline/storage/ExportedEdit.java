@@ -41,6 +41,8 @@ record ExportedEdit(
   private static final Pattern HEAD =
       Pattern.compile("(INSERT|UPDATE|DELETE) /\\* clock (\\d{1,19})([ =\\d]*) \\*/");
 
+  private static final Pattern COLUMN_CLOCK = Pattern.compile("(\\d+)=(\\d+)");
+
   /** Returns the statement {@code sql} with the timestamps of {@code change}. */
   static String addClocks(String sql, RowState change) {
     Timestamp time = change.deleteTime() != null ? change.deleteTime() : change.insertTime();
@@ -63,11 +65,7 @@ record ExportedEdit(
     if (!head.lookingAt()) {
       return Optional.empty();
     }
-    Map<Integer, Long> clocks = new HashMap<>();
-    Pattern.compile("(\\d+)=(\\d+)")
-        .matcher(head.group(3))
-        .results()
-        .forEach(pair -> clocks.put(Integer.valueOf(pair.group(1)), Long.valueOf(pair.group(2))));
+    Map<Integer, Long> clocks = parseColumnClocks(head);
     Kind kind = Kind.valueOf(head.group(1));
     TokenCursor cursor = new TokenCursor(Tokenizer.tokenize(sql));
     cursor.readToken();
@@ -126,6 +124,23 @@ record ExportedEdit(
       throw new SynclineException(
           "the statement no longer has the form that export wrote; remove its comment \"clock\" to run it as written");
     }
+  }
+
+  /** Returns whether {@code sql} has a timestamp before {@code clock}. Parses only its comment. */
+  static boolean hasClockBefore(String sql, long clock) {
+    Matcher head = HEAD.matcher(sql);
+    return head.lookingAt()
+        && (Long.parseLong(head.group(2)) < clock
+            || parseColumnClocks(head).values().stream().anyMatch(other -> other < clock));
+  }
+
+  private static Map<Integer, Long> parseColumnClocks(Matcher head) {
+    Map<Integer, Long> clocks = new HashMap<>();
+    COLUMN_CLOCK
+        .matcher(head.group(3))
+        .results()
+        .forEach(pair -> clocks.put(Integer.valueOf(pair.group(1)), Long.valueOf(pair.group(2))));
+    return clocks;
   }
 
   long getClock(int columnId) {

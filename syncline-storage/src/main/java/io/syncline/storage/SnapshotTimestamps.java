@@ -26,12 +26,18 @@ final class SnapshotTimestamps implements AutoCloseable {
   private @Nullable Database snapshot;
   private Catalog snapshotCatalog = Catalog.EMPTY;
 
-  /**
-   * Calls {@code snapshotSource} at most once, at the first lookup. The caller deletes the file.
-   */
+  /** Calls {@code snapshotSource} at most once. The caller deletes the file. */
   SnapshotTimestamps(ReplicaSchema schema, Supplier<Optional<Path>> snapshotSource) {
     this.schema = schema;
     this.snapshotSource = snapshotSource;
+  }
+
+  /** Does nothing after the first call. */
+  void requestSnapshot() {
+    if (!isRequested) {
+      isRequested = true;
+      snapshotSource.get().ifPresent(this::openSnapshot);
+    }
   }
 
   /**
@@ -39,10 +45,7 @@ final class SnapshotTimestamps implements AutoCloseable {
    * each value that both have, and for its existence if they agree on that.
    */
   RowState restoreTimestamps(Table table, RowState row, long horizonClock) {
-    if (!isRequested) {
-      isRequested = true;
-      snapshotSource.get().ifPresent(this::openSnapshot);
-    }
+    requestSnapshot();
     Table snapshotTable = snapshotCatalog.findTable(table.getId());
     if (snapshot == null
         || snapshotTable == null

@@ -47,6 +47,10 @@ public final class SqlExecutor {
   private boolean skipsTriggers;
   private @Nullable ReplayContext replayContext;
   private @Nullable ExportReplay replay;
+
+  /** The statements of the running script. */
+  private List<ScriptStatement> scriptStatements = List.of();
+
   private volatile @Nullable Statement runningStatement;
 
   public SqlExecutor(
@@ -97,6 +101,7 @@ public final class SqlExecutor {
   }
 
   private void executeStatements(List<ScriptStatement> statements) throws SQLException {
+    scriptStatements = statements;
     int startIndex = (int) statements.stream().takeWhile(ScriptStatement::isPragmaOrVacuum).count();
     int endIndex = statements.size();
     while (endIndex > startIndex && statements.get(endIndex - 1).isPragmaOrVacuum()) {
@@ -160,7 +165,8 @@ public final class SqlExecutor {
 
   /** Runs the statements of {@code script} one by one, as the shell does. */
   void executeScript(String script) {
-    ScriptStatement.splitScript(script).forEach(this::executeStatement);
+    scriptStatements = ScriptStatement.splitScript(script);
+    scriptStatements.forEach(this::executeStatement);
   }
 
   /** Rolls back a transaction that the statements left open, and returns whether there was one. */
@@ -214,7 +220,8 @@ public final class SqlExecutor {
         endReplay(/* isCommitted= */ false);
         replay =
             new ExportReplay(replayContext.replica.get(), sql, connection, this::executeUpdate);
-        replay.setSnapshotSource(replayContext.snapshotSource);
+        replay.setSnapshotSource(
+            replayContext.snapshotSource, scriptStatements.stream().map(ScriptStatement::sql));
         return;
       }
       boolean canEndTransaction =
