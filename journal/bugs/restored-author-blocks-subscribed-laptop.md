@@ -9,6 +9,6 @@
 **Fix.** The rule for [old duplicates](failover-holds-edits-at-subscribed-laptop.md) now covers every head: `SealedBatches.createLinker` omits a forgotten one that a later batch of
 its partition has passed. It keeps one that the site holds, or that ends a branch which no depot has confirmed.
 
-**Cost.** A subscribed site does not await a confirmed batch of an abandoned branch that is over 64 batches older than the author's next.
+**Cost.** A subscribed site does not await a confirmed batch of an abandoned branch that is over 64 batches older than the author's next, [unless the author regained it early](rec56-abandoned-branch-is-skipped.md).
 
 **Tests.** `tests/system/partitions/restored_author_blocks_subscribed_laptop.py`, `DuplicateDeliveryTest.restoredAuthorLinksToNoForgottenHeadOfItsBackup`.

@@ -5,6 +5,7 @@ import static io.syncline.storage.partition.PartitionedReplicas.mergeAndReplay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
 import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.storage.sqlite.PartitionStore;
@@ -99,6 +100,40 @@ class DuplicateDeliveryTest extends PartitionTestBase {
     assertThat(listHoldReasons(north)).isEmpty();
     assertThat(listJobs(north))
         .isEqualTo(listJobs(restored).stream().filter(job -> job.startsWith("north")).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "0, 70", "30, 70", "60, 140"})
+  void restoredAuthorLinksToItsAbandonedBranch(int earlierBatchCount, int laterBatchCount) {
+    checkAbandonedBranchIsAwaited(earlierBatchCount, laterBatchCount);
+  }
+
+  @Test
+  @ExpectedFailure("rec56")
+  void restoredAuthorLinksToAbandonedBranchThatItRegainsLate() {
+    checkAbandonedBranchIsAwaited(70, 0);
+  }
+
+  /** The restored author seals the two numbers of batches before and after it regains an edit. */
+  private void checkAbandonedBranchIsAwaited(int earlierBatchCount, int laterBatchCount) {
+    Replica author = fleet.addSite();
+    Replica restored = fleet.cloneSite(author);
+    List<Batch> abandoned = fleet.pushSql(author, formatInsert("north"));
+    mergeAndReplay(north, fleet.pushSql(restored, formatInsert("north")));
+    for (int index = 0; index < earlierBatchCount; index++) {
+      fleet.pushSql(restored, formatInsert("south"));
+    }
+    mergeAndReplay(restored, abandoned);
+    for (int index = 0; index < laterBatchCount; index++) {
+      fleet.pushSql(restored, formatInsert("south"));
+    }
+    restored.getSealedBatches().recordReceipt(1, Integer.MAX_VALUE, 1, 2);
+
+    mergeAndReplay(north, fleet.pushSql(restored, formatInsert("north")));
+    assertThat(listJobs(north)).hasSize(1);
+
+    mergeAndReplay(north, abandoned);
+    assertThat(listJobs(north)).hasSize(3);
   }
 
   @ParameterizedTest

@@ -35,6 +35,7 @@ public final class SealedBatches {
   private static final String REPLICATED_SEQUENCE = "replicated_sequence";
   private static final String DELETED_HEAD = "deleted_head_";
   private static final String PARTITION_HEADS = "head_partitions";
+  private static final String BRANCH_HEADS = "head_branches";
   private static final String HEAD_PARTITION_ID = "head_partition_id";
 
   private final Database database;
@@ -120,17 +121,46 @@ public final class SealedBatches {
     PartitionHeads knownHeads = readPartitionHeads();
     AppliedChain chain = new AppliedBatches(database).readChain(ownSiteId);
     chain.getPartitionHeads().listHeads().forEach(knownHeads::addHead);
+    PartitionHeads branchHeads = findBranchHeads(chain);
     PartitionHeads heads = new PartitionHeads(new byte[0]);
     for (PartitionGroup.Link head : knownHeads.listHeads()) {
       // Receivers have no record of a forgotten batch that a later one of its partition has passed,
       // such as a backup's head or a duplicate that was applied again. They would await it.
       if (head.maxClock() > chain.getFloorClock()
           || head.maxClock() == knownHeads.getMaxClock(head.partitionId())
+          || branchHeads.containsHead(head)
           || isUndeliveredBranch(head, chain, ownSiteId)) {
         heads.addHead(head);
       }
     }
     return new GroupLinker(heads, (int) metadata.getLong(HEAD_PARTITION_ID));
+  }
+
+  /**
+   * Returns the heads of {@code chain} that another copy of this site has sealed, and that arrived
+   * above the floor. A duplicate would have been recognized there, so each ends a branch, and stays
+   * one when the floor passes it.
+   */
+  private PartitionHeads findBranchHeads(AppliedChain chain) {
+    PartitionHeads ownHeads = readPartitionHeads();
+    PartitionHeads recordedHeads = readHeads(BRANCH_HEADS);
+    PartitionHeads branchHeads = new PartitionHeads(new byte[0]);
+    chain.getPartitionHeads().listHeads().stream()
+        .filter(head -> head.maxClock() < chain.getPartitionHeads().getMaxClock(head.partitionId()))
+        .filter(head -> !ownHeads.containsHead(head))
+        .filter(head -> head.maxClock() > chain.getFloorClock() || recordedHeads.containsHead(head))
+        .forEach(branchHeads::addHead);
+    return branchHeads;
+  }
+
+  /** Call it before each sealed batch raises the floor. */
+  private void recordBranchHeads(int ownSiteId) {
+    byte[] encoded = findBranchHeads(new AppliedBatches(database).readChain(ownSiteId)).encode();
+    if (encoded.length > 0) {
+      metadata.setValue(BRANCH_HEADS, encoded);
+    } else {
+      database.execute("DELETE FROM _syncline_meta WHERE name = ?", BRANCH_HEADS);
+    }
   }
 
   /** Returns whether {@code head} is held, or ends a branch that no depot has confirmed. */
@@ -147,12 +177,14 @@ public final class SealedBatches {
 
   /** Unlike those of the applied chain, these heads outlast a change of the subscription. */
   private PartitionHeads readPartitionHeads() {
+    return readHeads(PARTITION_HEADS);
+  }
+
+  private PartitionHeads readHeads(String name) {
     return new PartitionHeads(
         database
             .queryFirst(
-                "SELECT value FROM _syncline_meta WHERE name = ?",
-                row -> row.getBytes(0),
-                PARTITION_HEADS)
+                "SELECT value FROM _syncline_meta WHERE name = ?", row -> row.getBytes(0), name)
             .orElse(new byte[0]));
   }
 
@@ -366,7 +398,10 @@ public final class SealedBatches {
     new FoldedClockStore(database).clear();
     setChainHead(ChainHead.EMPTY);
     database.execute(
-        "DELETE FROM _syncline_meta WHERE name IN (?, ?)", PARTITION_HEADS, HEAD_PARTITION_ID);
+        "DELETE FROM _syncline_meta WHERE name IN (?, ?, ?)",
+        PARTITION_HEADS,
+        BRANCH_HEADS,
+        HEAD_PARTITION_ID);
     metadata.setValue(REPLICATED_SEQUENCE, 0);
   }
 
@@ -420,6 +455,7 @@ public final class SealedBatches {
     setChainHead(batch.toChainHead());
     PartitionGroup group = batch.header().group();
     if (group != null) {
+      recordBranchHeads(batch.header().siteId());
       PartitionHeads heads = readPartitionHeads();
       heads.addBatch(group, batch.header().maxClock());
       metadata.setValue(PARTITION_HEADS, heads.encode());
