@@ -96,7 +96,7 @@ public final class EncodedEdits implements AutoCloseable {
     predecessor = new SealedBatches(source.database()).getChainHead();
     head = predecessor;
     forkClock = new AppliedBatches(source.database()).findForkClock(source.siteId());
-    hasSegments = FeatureLevelStore.readLevel(source.database()).isAtLeast(FeatureLevel.LEVEL_4);
+    hasSegments = supportsSegments(source.database());
     headLink = new SealedBatches(source.database()).getHeadLink();
   }
 
@@ -121,6 +121,15 @@ public final class EncodedEdits implements AutoCloseable {
 
   ReadPosition getPosition() {
     return position;
+  }
+
+  /** Returns whether the batches lack the segment links that {@code database} now supports. */
+  boolean lacksSegments(Database database) {
+    return !hasSegments && supportsSegments(database);
+  }
+
+  private static boolean supportsSegments(Database database) {
+    return FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_4);
   }
 
   /** Returns the chain head that the first batch follows. */

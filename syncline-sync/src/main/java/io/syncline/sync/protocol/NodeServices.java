@@ -16,6 +16,7 @@ import io.syncline.storage.log.SnapshotRanges;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.report.StateViews;
+import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.sync.connection.ControlService;
 import io.syncline.sync.protocol.wire.Status;
@@ -192,10 +193,15 @@ public final class NodeServices {
                     : CompletableFuture.completedFuture(result));
   }
 
-  /** Runs short migrations while a seal is encoded. A long one follows the push. */
+  /**
+   * Runs short migrations while a seal is encoded. A long one follows the push. The seal gets the
+   * fleet's feature level in any case, since a restored file can have an earlier one.
+   */
   public void migrateWhileSealIsPrepared() {
     replica.executeAhead(
         opened -> {
+          FeatureLevelStore.raiseLevel(
+              opened.getDatabase(), site.getControlStore().refreshView().getFeatureLevel());
           if (opened.isPreparingSeal()) {
             site.installMigrations(opened);
             if (!opened.getSchema().hasLongMigration()) {
