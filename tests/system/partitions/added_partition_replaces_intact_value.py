@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import HEADQUARTERS, Fleet, check_equal, run_scenario, wait_until
+from fleet import HEADQUARTERS, Fleet, check_equal, check_true, run_scenario, wait_until
 from support.partitions import get_jobs, start_regional_fleet
 from support.row_history import execute_without_triggers
 from support.sync_processes import stop_server, try_sync
@@ -26,6 +26,11 @@ def add_partition_after_damage(fleet: Fleet, is_control: bool) -> None:
     try_sync(fleet, "van")
     if not is_control:
         wait_until(lambda: try_sync(fleet, "van") and "southland" in get_jobs(fleet, "van"), "van holds southland")
+    values = [
+        get_jobs(fleet, "van")["northland"],
+        *fleet.query_rows("van", "SELECT site_row FROM syncline_differences"),
+    ]
+    check_true("new" in str(values), f"site=van neither shows nor holds the intact value: {values=}")
 
     def has_sent_value() -> bool:
         fleet.run_command("compare", "van", "--keep", "site", expected_code=None)
