@@ -1,17 +1,27 @@
-# An offline old application's REPLACE erases a concurrent value of an added column (open, local61)
+# An offline old application's REPLACE erased a concurrent value of an added column (local61, partly open)
 
 **Found by** an independent, model-run test of local objects, snapshots and old applications.
 
 **Symptom.** A pinned application replaces a row after another site has set the added column. The value becomes NULL everywhere, and its author gets a conflict entry.
 
-**Cause.** The INSERT carries the unknown column with the REPLACE's time.
+**Cause.** The INSERT carried the unknown column with the REPLACE's time.
 
-**Status.** No fix has been built. `BatchValidator`, also that of 0.4.0, rejects an INSERT that omits a column of its version, or has a cell before its own time. Three designs remain, all on paper:
+**Fix.** Invariant: a REPLACE of a row by itself is the edit that the application's own version would have made. At feature level 5, `ResetColumns` marks its outbox record, and `EditCursor` omits the unknown columns.
+Merges already accept such an INSERT from an older version. `BatchValidator` now accepts it too, and `CollectionFilter` keeps a deleted row's later write of an added column, which such an INSERT reveals.
 
-| Design | Obstacle |
+| Rejected on paper | Obstacle |
 |---|---|
-| Seal the REPLACE as an UPDATE of the known columns | An earlier concurrent DELETE would then remove the saved row, which an INSERT revives (M2) |
-| Seal it at the application's version | A transaction that also writes an added column, as through a trigger, would need two versions in one batch |
-| At feature level 5, let an INSERT omit the columns after a stated version | A new batch format, for the codec, both merge writers, the unsealed rows and `export`. This one would work |
+| Seal the REPLACE as an UPDATE of the known columns | An earlier concurrent DELETE would remove the saved row, which an INSERT revives (M2) |
+| Seal it at the application's version | A transaction that also writes an added column would need two versions in one batch, and the batch would precede the horizon |
+| Send the value with its previous time | That time can precede the horizon, and the old laptop would list a write that it never made |
 
-**Test.** `offline_old_replace_erases_added_value.py`, an expected failure.
+**Still open.** The INSERT carries the columns as before in these cases:
+
+- Below feature level 5, because release 0.4.0 rejects the batch.
+- The site lacks the row. `repair` appends the same records for a row that exists elsewhere, and that INSERT must write every column.
+- The REPLACE commits during a seal, or a merge meets its row before the next seal. Repeating the seal could starve it, and the merge can have copied the reset value into the row's clock.
+
+**Cost.** A batch format at level 5, and a mark in the outbox. Each such REPLACE costs one more UPDATE of the outbox. The clocks of those deleted rows are never collected. Not measured.
+
+**Tests.** `OldApplicationTest` (`offlineReplaceKeepsConcurrentValues` against plain SQLite, `concurrentEditsOfReplacedRowsConverge`, `replaceRevealsSameValueAfterCollection`), `pins/offline_old_replace_erases_added_value.py`.
+`pins/offline_old_replace_of_unreceived_row.py` is an expected failure.

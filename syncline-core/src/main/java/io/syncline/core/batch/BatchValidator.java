@@ -153,7 +153,11 @@ public final class BatchValidator {
         "a row has no edit");
     TimestampDictionary.forEachTimestamp(row, this::validateTimestamp);
     checkCondition(
-        !row.isVisible() || row.cells().size() == cellColumnIds.cardinality(),
+        !row.isVisible()
+            || row.cells().size() == cellColumnIds.cardinality()
+            || cellColumnIds.stream()
+                .allMatch(
+                    id -> row.findCell(id) != null || table.canInsertOmit(table.getColumn(id))),
         "an INSERT omits columns");
     for (Cell cell : row.cells()) {
       checkCondition(
@@ -161,7 +165,9 @@ public final class BatchValidator {
       checkCondition(
           cell.timestamp().isAfter(row.deleteTime()), "a write precedes the row's DELETE");
       checkCondition(
-          !row.isVisible() || !Objects.requireNonNull(row.insertTime()).isAfter(cell.timestamp()),
+          !row.isVisible()
+              || !Objects.requireNonNull(row.insertTime()).isAfter(cell.timestamp())
+              || table.canInsertOmit(table.getColumn(cell.columnId())),
           "a write precedes the row's INSERT");
       validateValue(
           table, Objects.requireNonNull(table.findColumn(cell.columnId())), cell.requireValue());

@@ -175,6 +175,17 @@ public final class Table {
     return column.addedVersion() > createdVersion;
   }
 
+  /**
+   * Returns whether an old application's INSERT can leave {@code column} unwritten, as an INSERT
+   * from before the column was added does.
+   */
+  public boolean canInsertOmit(Column column) {
+    return isAddedColumn(column)
+        && column.derivation() == null
+        && !keyColumns.contains(column)
+        && column.canStore(column.defaultValue().getStorageClass());
+  }
+
   /** Returns whether row clocks still have a cell for each column of the older {@code previous}. */
   public boolean keepsClocksOf(Table previous) {
     return !isDropped()

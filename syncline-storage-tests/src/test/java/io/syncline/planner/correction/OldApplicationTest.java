@@ -3,12 +3,17 @@ package io.syncline.planner.correction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.syncline.core.batch.BatchHeader;
+import io.syncline.core.row.Timestamp;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.migration.OldApplication;
+import io.syncline.storage.row.GarbageCollectionHorizon;
+import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -38,7 +43,7 @@ class OldApplicationTest {
     fleet =
         new CorrectionFleet(
             directory,
-            2,
+            3,
             WriterMode.SQL,
             "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, code UNIQUE)");
     laptop = fleet.getReplicas().get(1);
@@ -189,6 +194,153 @@ class OldApplicationTest {
             CorrectionFleet.queryRows(plain, "SELECT * FROM job").toArray(String[]::new));
       }
     }
+  }
+
+  /**
+   * Headquarters and the offline laptop edit the same rows. The oracle runs their statements in
+   * time order, with an upsert of the old columns for each REPLACE.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void offlineReplaceKeepsConcurrentValues(int seed) {
+    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    laptop.getDatabase().executeScript("PRAGMA recursive_triggers = " + seed % 2);
+    fleet
+        .getReplicas()
+        .forEach(site -> site.setWriterMode(seed < 2 ? WriterMode.SQL : WriterMode.PAGE));
+    SplittableRandom random = new SplittableRandom(seed);
+    try (Database plain = Database.createInMemory()) {
+      plain.executeScript(
+          "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, code UNIQUE);" + ADDITIONS);
+      for (int round = 0; round < 15; round++) {
+        String insert =
+            Text.format(
+                "REPLACE INTO job(id, priority) VALUES (0, NULL), (1, %1$d), (2, %1$d)", round);
+        fleet.editRows(fleet.getHeadquarters(), insert);
+        plain.executeScript(insert);
+        fleet.exchangeBatches();
+        for (int index = 0; index < 6; index++) {
+          int id = random.nextInt(3);
+          fleet.advanceTime(Duration.ofSeconds(1));
+          if (random.nextBoolean()) {
+            String sql =
+                Text.format(
+                    "UPDATE job SET %s WHERE id = %d",
+                    List.of("priority = NULL", "priority = -" + index, "kind = 'k" + index + "'")
+                        .get(random.nextInt(3)),
+                    id);
+            fleet.editRows(fleet.getHeadquarters(), sql);
+            plain.executeScript(sql);
+          } else {
+            runAtFleetTime(Text.format("REPLACE INTO job(id, state) VALUES (%d, %d)", id, index));
+            plain.execute("UPDATE job SET state = ? WHERE id = ?", index, id);
+          }
+        }
+        laptop.sealEdits();
+        fleet.exchangeBatches();
+        fleet.assertRows(
+            "SELECT * FROM job",
+            CorrectionFleet.queryRows(plain, "SELECT * FROM job").toArray(String[]::new));
+      }
+    }
+  }
+
+  /** Merges, seals and restorations fall between the statements of both sites. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void concurrentEditsOfReplacedRowsConverge(int seed) {
+    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    laptop.getDatabase().executeScript("PRAGMA recursive_triggers = " + seed % 2);
+    SplittableRandom random = new SplittableRandom(seed);
+    List<String> oldTemplates =
+        List.of(
+            "REPLACE INTO job(id, state) VALUES (%1$d, %3$d)",
+            "REPLACE INTO job(id, state) VALUES (%1$d, %3$d), (%2$d, %3$d)",
+            "REPLACE INTO job(id, code, state) VALUES (%1$d, %2$d, %3$d)",
+            "REPLACE INTO job(id, priority) VALUES (%1$d, %3$d)",
+            "INSERT OR IGNORE INTO job(id, state) VALUES (%1$d, %3$d)",
+            "UPDATE OR REPLACE job SET id = %1$d WHERE id = %2$d",
+            "UPDATE job SET priority = %3$d WHERE id = %1$d",
+            "DELETE FROM job WHERE id = %1$d");
+    List<String> newTemplates =
+        List.of(
+            "REPLACE INTO job(id, priority) VALUES (%1$d, %3$d)",
+            "UPDATE job SET priority = %3$d WHERE id = %1$d",
+            "UPDATE job SET priority = NULL, kind = %3$d WHERE id = %1$d",
+            "DELETE FROM job WHERE id = %1$d");
+    for (int round = 0; round < 40; round++) {
+      for (int index = 0; index < 8; index++) {
+        Object[] values = {random.nextInt(3), random.nextInt(3), round * 10 + index};
+        switch (random.nextInt(10)) {
+          case 0 -> fleet.exchangeBatches();
+          case 1 -> laptop.sealEdits();
+          case 2 ->
+              new OldApplication(laptop.getDatabase())
+                  .restoreColumns(laptop.getSchema().getCatalog());
+          case 3, 4, 5 ->
+              fleet.editRows(
+                  fleet.getHeadquarters(),
+                  Text.format(newTemplates.get(random.nextInt(newTemplates.size())), values));
+          default ->
+              runAtFleetTime(
+                  Text.format(oldTemplates.get(random.nextInt(oldTemplates.size())), values));
+        }
+      }
+      laptop.sealEdits();
+      fleet.exchangeBatches();
+      fleet.assertRows(
+          "SELECT * FROM job",
+          CorrectionFleet.queryRows(fleet.getHeadquarters().getDatabase(), "SELECT * FROM job")
+              .toArray(String[]::new));
+    }
+  }
+
+  /** Headquarters collects its clocks while the deleted row has an UPDATE after its DELETE. */
+  @Test
+  void replaceRevealsSameValueAfterCollection() {
+    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    Replica headquarters = fleet.getHeadquarters();
+    fleet.editRows(headquarters, "INSERT INTO job(id) VALUES (1)");
+    fleet.exchangeBatches();
+    fleet.editRows(fleet.getReplicas().get(2), "DELETE FROM job");
+    fleet.editRows(headquarters, "UPDATE job SET priority = 5");
+    fleet.getReplicas().forEach(fleet::pushBatches);
+    fleet.pullBatches(headquarters, batch -> true);
+    fleet.advanceTime(Duration.ofDays(20));
+    new GarbageCollectionHorizon(Timestamp.toClock(fleet.getEpochMillis()), 2)
+        .storeHorizon(headquarters.getDatabase());
+    while (headquarters.compactRowClocks()) {
+      // Each call is one bounded step.
+    }
+
+    fleet.editRows(laptop, "REPLACE INTO job(id, state) VALUES (1, 'done')");
+    fleet.exchangeBatches();
+
+    fleet.assertRows("SELECT state, priority FROM job", "'done'|5");
+  }
+
+  /** Release 0.4.0 rejects an INSERT that omits a column of its version. */
+  @ParameterizedTest
+  @CsvSource({"LEVEL_4, 4", "LEVEL_5, 2"})
+  void replaceOmitsAddedColumnsFromLevel5(FeatureLevel level, long expectedCellCount) {
+    publishAdditionsAtLevel(level);
+    fleet.editRows(fleet.getHeadquarters(), "INSERT INTO job(id, priority) VALUES (1, 5)");
+    fleet.exchangeBatches();
+    runAtFleetTime("REPLACE INTO job(id, state) VALUES (1, 'done')");
+
+    assertThat(laptop.sealEdits()).map(BatchHeader::cellCount).containsExactly(expectedCellCount);
+  }
+
+  private void publishAdditionsAtLevel(FeatureLevel level) {
+    fleet.publishMigration(PRAGMA + ADDITIONS);
+    fleet.syncAll();
+    FeatureLevelStore.writeLevel(laptop.getDatabase(), level);
+  }
+
+  /** Leaves the laptop's edit unsealed. */
+  private void runAtFleetTime(String sql) {
+    fleet.advanceTime(Duration.ofSeconds(1));
+    laptop.getDatabase().executeScript(sql);
   }
 
   @ParameterizedTest

@@ -40,6 +40,12 @@ public enum OutboxRecordKind {
   public static final String KIND_SQL = "(operation & 15)";
   public static final String IS_START_SQL = KIND_SQL + " BETWEEN 4 AND 6";
 
+  /**
+   * An {@link #INSERT_END} can have an application's schema version from this bit of its {@code
+   * operation} on. That INSERT does not write the columns that were added after that version.
+   */
+  public static final int APPLICATION_VERSION_SHIFT = 36;
+
   private static final int KIND_BITS = 4;
   private static final int START_TO_END_DISTANCE = 3;
   private static final OutboxRecordKind[] KINDS_BY_CODE = values();

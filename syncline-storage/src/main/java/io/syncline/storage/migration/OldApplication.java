@@ -1,7 +1,10 @@
 package io.syncline.storage.migration;
 
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.capture.DisplacedRowRecord;
 import io.syncline.storage.capture.OutboxSql;
@@ -10,16 +13,21 @@ import io.syncline.storage.localtrigger.TriggerFilter;
 import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.outbox.ResetColumns;
+import io.syncline.storage.row.RowClocks;
+import io.syncline.storage.row.ShadowedRows;
+import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The schema version for which a pinned site's application was built. Compatible migrations can add
  * columns that it does not know, and its {@code INSERT OR REPLACE} resets these to their defaults.
- * This class gives the previous values to the row and to that INSERT, before it is sealed.
+ * This class gives the previous values to the row and to that INSERT, before it is sealed. From
+ * feature level 5 on, the edit of a REPLACE that keeps its key omits those columns.
  */
 public final class OldApplication {
   private static final Logger LOGGER = LoggerFactory.getLogger(OldApplication.class);
@@ -86,7 +94,7 @@ public final class OldApplication {
       try {
         return seal.apply(
             () -> {
-              if (!listRestorations(catalog).isEmpty()) {
+              if (!readResets(catalog).listRestorations().isEmpty()) {
                 throw new ResetColumnException();
               }
             });
@@ -112,9 +120,15 @@ public final class OldApplication {
         () ->
             database.runInTransaction(
                 () -> {
-                  List<Runnable> restorations = listRestorations(catalog);
+                  ResetColumns resets = readResets(catalog);
+                  boolean hasOmission =
+                      FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_5)
+                          && resets.omitColumns(this::findShadowedClock);
+                  List<Runnable> restorations = resets.listRestorations();
                   if (!restorations.isEmpty()) {
                     updateRows(catalog, restorations);
+                  }
+                  if (hasOmission || !restorations.isEmpty()) {
                     new OutboxEditor(database, catalog)
                         .removeWrites(0, 0); // Invalidates every read position.
                   }
@@ -151,8 +165,13 @@ public final class OldApplication {
     metadata.setValue(SEQUENCE_NAME, database.queryLong("SELECT " + OutboxSql.LAST_SEQUENCE));
   }
 
-  private List<Runnable> listRestorations(Catalog catalog) {
-    return new ResetColumns(database, catalog, getVersion(), metadata.getLong(SEQUENCE_NAME))
-        .listRestorations();
+  private @Nullable RowState findShadowedClock(Table table, RowKey key) {
+    return new ShadowedRows(database).containsRow(table.getId(), key)
+        ? new RowClocks(database).findClock(table, key)
+        : null;
+  }
+
+  private ResetColumns readResets(Catalog catalog) {
+    return new ResetColumns(database, catalog, getVersion(), metadata.getLong(SEQUENCE_NAME));
   }
 }

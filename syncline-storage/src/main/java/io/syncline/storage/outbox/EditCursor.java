@@ -169,13 +169,18 @@ public final class EditCursor implements Iterator<UnsealedEdit>, AutoCloseable {
     return write;
   }
 
-  private static RowState toChange(CapturedWrite write, Timestamp timestamp) {
+  private RowState toChange(CapturedWrite write, Timestamp timestamp) {
     if (write.kind() == OutboxRecordKind.DELETE_END) {
       return RowState.ofDelete(write.key(), timestamp);
     }
     List<Cell> cells = new ArrayList<>(write.values().size());
+    int applicationVersion = reader.getApplicationVersion();
     for (ColumnValue value : write.values()) {
-      cells.add(new Cell(value.columnId(), timestamp, value.value()));
+      if (applicationVersion == 0
+          || !ResetColumns.isUnknown(
+              write.table(), write.table().getColumn(value.columnId()), applicationVersion)) {
+        cells.add(new Cell(value.columnId(), timestamp, value.value()));
+      }
     }
     if (write.kind() == OutboxRecordKind.INSERT_END) {
       return RowState.ofInsert(write.key(), timestamp, cells);

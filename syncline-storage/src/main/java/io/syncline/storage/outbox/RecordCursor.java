@@ -27,6 +27,7 @@ final class RecordCursor implements AutoCloseable {
   private final Statement wideRow;
   private @Nullable OutboxRecordKind kind;
   private int id;
+  private int applicationVersion;
   private int slotIndex;
 
   /** Sequences are consecutive, so they are counted and not read. */
@@ -50,6 +51,11 @@ final class RecordCursor implements AutoCloseable {
   /** Returns the record's table id, or column id if it is a cell. */
   int getId() {
     return id;
+  }
+
+  /** Returns 0, or see {@link OutboxRecordKind#APPLICATION_VERSION_SHIFT}. */
+  int getApplicationVersion() {
+    return applicationVersion;
   }
 
   long getSequence() {
@@ -76,6 +82,7 @@ final class RecordCursor implements AutoCloseable {
       long operation = scan.getLong(SCANNED_SLOT_COUNT);
       kind = OutboxRecordKind.fromOperation(operation);
       id = OutboxRecordKind.getId(operation);
+      applicationVersion = (int) (operation >> OutboxRecordKind.APPLICATION_VERSION_SHIFT);
     } else {
       kind = null;
     }

@@ -4,6 +4,7 @@ import static io.syncline.core.sql.SqlText.quoteIdentifier;
 
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -23,15 +24,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values that unsealed REPLACE statements have reset in columns which their application does
  * not know. The new row takes them from the row with its key, or else from the first row that it
  * displaced under a UNIQUE constraint, and keeps them through a change of its key. A row that a
  * REPLACE of its parent has deleted through a cascade gets them when it is inserted again.
+ *
+ * <p>A REPLACE that leaves those values in their row need not send them: see {@link #omitColumns}.
  */
 public final class ResetColumns {
+  /** The records of a REPLACE under {@code recursive_triggers} that {@link Reconciler} removes. */
+  private static final List<OutboxRecordKind> REPLACE_DELETE_KINDS =
+      List.of(OutboxRecordKind.DELETE_START, OutboxRecordKind.DELETE_END);
+
   private record RowId(Table table, RowKey key) {}
 
   /** The previous values of a row by column id, and its last INSERT, which lacks them. */
@@ -56,6 +65,12 @@ public final class ResetColumns {
   /** The starts of the running statement's DELETEs that follow the start of an INSERT. */
   private final List<CapturedWrite> nestedDeleteStarts = new ArrayList<>();
 
+  /** The kinds of a row's records since the start of an INSERT that found its key taken. */
+  private final Map<RowId, List<OutboxRecordKind>> nestedKindsByRow = new HashMap<>();
+
+  /** The first and last sequence of each INSERT's end that needs no unknown column. */
+  private final Map<Long, Long> omittingSequences = new TreeMap<>();
+
   private final Map<RowId, Long> insertStartSequences = new HashMap<>();
   private long statementMillis;
 
@@ -73,6 +88,7 @@ public final class ResetColumns {
       for (CapturedWrite write = reader.readWrite(); write != null; write = reader.readWrite()) {
         RowId row = new RowId(write.table(), write.key());
         trackCascade(row, write);
+        boolean isInPlace = trackReplace(row, write);
         if (write.kind() == OutboxRecordKind.INSERT_START) {
           startInsert(row, write);
           deleteStartsByInsertedRow.remove(row);
@@ -88,7 +104,7 @@ public final class ResetColumns {
             openInserts.put(
                 row, new OpenInsert(new RowId(previous.table(), previous.key()), List.of()));
           }
-          finishInsert(row, write);
+          finishInsert(row, write, isInPlace);
         } else if (write.kind() == OutboxRecordKind.UPDATE_END) {
           finishUpdate(row, write);
         }
@@ -105,6 +121,63 @@ public final class ResetColumns {
     return resets.entrySet().stream()
         .<Runnable>map(entry -> () -> updateRow(entry.getKey(), entry.getValue()))
         .toList();
+  }
+
+  /**
+   * Marks each REPLACE of a row by itself, so that its edit omits the unknown columns and cannot
+   * win over a concurrent write of them. It needs feature level 5. Returns whether it marked one.
+   *
+   * @param shadowedClocks returns the clock of a row that a merge met with unsealed edits, or null
+   */
+  public boolean omitColumns(BiFunction<Table, RowKey, @Nullable RowState> shadowedClocks) {
+    resets.forEach(
+        (row, reset) -> {
+          if (canHaveResetValue(row, reset, shadowedClocks.apply(row.table, row.key))) {
+            omittingSequences.remove(getFirstSequence(reset.insert));
+          }
+        });
+    OutboxBackup backup = new OutboxBackup(database);
+    omittingSequences.forEach(
+        (firstSequence, lastSequence) -> {
+          database.execute(
+              "UPDATE "
+                  + OutboxSql.TABLE
+                  + " SET operation = operation % ?1 + ?1 * ?2 WHERE sequence = ?3",
+              1L << OutboxRecordKind.APPLICATION_VERSION_SHIFT,
+              version,
+              firstSequence);
+          backup.refreshRecords(firstSequence - 1, lastSequence);
+        });
+    return !omittingSequences.isEmpty();
+  }
+
+  /** A merge copies the table's values into the clock, so it can have copied a reset one. */
+  private static boolean canHaveResetValue(RowId row, Reset reset, @Nullable RowState clock) {
+    return clock != null
+        && clock.cells().stream()
+            .anyMatch(
+                cell ->
+                    reset.values.containsKey(cell.columnId())
+                        && row.table
+                            .getColumn(cell.columnId())
+                            .defaultValue()
+                            .equals(cell.value()));
+  }
+
+  /** Returns whether {@code write} ends an INSERT that took its row's key without a DELETE edit. */
+  private boolean trackReplace(RowId row, CapturedWrite write) {
+    List<OutboxRecordKind> kinds = nestedKindsByRow.remove(row);
+    if (write.kind() == OutboxRecordKind.INSERT_START) {
+      if (write.priorValues() != null) {
+        nestedKindsByRow.put(row, new ArrayList<>());
+      }
+    } else if (kinds != null && write.kind() == OutboxRecordKind.INSERT_END) {
+      return !kinds.contains(OutboxRecordKind.DELETE_END) || kinds.equals(REPLACE_DELETE_KINDS);
+    } else if (kinds != null && kinds.size() < REPLACE_DELETE_KINDS.size()) {
+      kinds.add(write.kind());
+      nestedKindsByRow.put(row, kinds);
+    }
+    return false;
   }
 
   private static boolean endsDelete(CapturedWrite write, CapturedWrite deleteStart) {
@@ -182,11 +255,18 @@ public final class ResetColumns {
     return (int) ((Value.IntegerValue) records.readValue()).value();
   }
 
-  private void finishInsert(RowId row, CapturedWrite end) {
+  private void finishInsert(RowId row, CapturedWrite end, boolean isInPlace) {
     OpenInsert insert =
         Objects.requireNonNullElse(openInserts.remove(row), new OpenInsert(row, List.of()));
     Reset previous = resets.remove(insert.source);
     resets.remove(row);
+    // Values that an earlier INSERT has brought from another row are sent with the last one.
+    if (isInPlace
+        && insert.source.equals(row)
+        && (previous == null || omittingSequences.containsKey(getFirstSequence(previous.insert)))
+        && canOmitUnknownValues(row, end)) {
+      omittingSequences.put(getFirstSequence(end), end.sequence());
+    }
     Map<Integer, Value> values = previous == null ? new TreeMap<>() : previous.values;
     insert.priorValues.forEach(prior -> values.put(prior.columnId(), prior.value()));
     end.values().stream()
@@ -195,6 +275,19 @@ public final class ResetColumns {
     if (!values.isEmpty()) {
       resets.put(row, new Reset(end, values));
     }
+  }
+
+  private boolean canOmitUnknownValues(RowId row, CapturedWrite end) {
+    List<ColumnValue> values =
+        end.values().stream()
+            .filter(value -> isUnknown(row.table, row.table.getColumn(value.columnId())))
+            .toList();
+    return !values.isEmpty()
+        && values.stream()
+            .allMatch(
+                value ->
+                    isDefault(row, value)
+                        && row.table.canInsertOmit(row.table.getColumn(value.columnId())));
   }
 
   private void finishUpdate(RowId row, CapturedWrite end) {
@@ -219,6 +312,10 @@ public final class ResetColumns {
   }
 
   private boolean isUnknown(Table table, Column column) {
+    return isUnknown(table, column, version);
+  }
+
+  static boolean isUnknown(Table table, Column column, int version) {
     return column.addedVersion() > Math.max(version, table.getCreatedVersion());
   }
 
@@ -229,8 +326,7 @@ public final class ResetColumns {
   private void moveCellsToInsert(long startSequence, Reset reset) {
     CapturedWrite insert = reset.insert;
     int keyCount = insert.table().getKeyColumns().size();
-    long firstSequence =
-        insert.sequence() - (keyCount + insert.values().size() - 1) / OutboxRecordKind.SLOT_COUNT;
+    long firstSequence = getFirstSequence(insert);
     for (int index = 0; index < insert.values().size(); index++) {
       Value value = reset.values.get(insert.values().get(index).columnId());
       int slot = keyCount + index;
@@ -254,6 +350,12 @@ public final class ResetColumns {
     OutboxBackup backup = new OutboxBackup(database);
     backup.refreshRecords(firstSequence - 1, insert.sequence());
     backup.refreshRecords(startSequence, startSequence + insert.values().size());
+  }
+
+  /** Returns the sequence of the first outbox row of the INSERT's {@code end}. */
+  private static long getFirstSequence(CapturedWrite end) {
+    int valueCount = end.table().getKeyColumns().size() + end.values().size();
+    return end.sequence() - (valueCount - 1) / OutboxRecordKind.SLOT_COUNT;
   }
 
   private static boolean isDefault(RowId row, ColumnValue value) {

@@ -42,6 +42,7 @@ final class WriteReader implements AutoCloseable {
   private @Nullable CapturedWrite previousStart;
   private OptionalLong repairedMillis = OptionalLong.empty();
   private @Nullable CapturedWrite alternativeStart;
+  private int applicationVersion;
   private long lastSequence;
   private long wallMillis;
   private int lastKeyTableId;
@@ -96,6 +97,7 @@ final class WriteReader implements AutoCloseable {
     for (OutboxRecordKind kind = records.getKind(); kind != null; kind = records.getKind()) {
       if (kind.isEnd()) {
         previousStart = null;
+        applicationVersion = records.getApplicationVersion();
         return readEnd(kind, catalog.getTable(records.getId()));
       } else if (!kind.isStart()) {
         // A placeholder, or a cell of a key change, whose insert has every column.
@@ -125,6 +127,11 @@ final class WriteReader implements AutoCloseable {
    */
   OptionalLong getRepairedMillis() {
     return repairedMillis;
+  }
+
+  /** Returns the {@link RecordCursor#getApplicationVersion} of the last end. */
+  int getApplicationVersion() {
+    return applicationVersion;
   }
 
   /** Returns whether a {@link ReplayMarker} follows the last end. */

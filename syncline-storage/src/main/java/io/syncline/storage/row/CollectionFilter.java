@@ -129,10 +129,12 @@ final class CollectionFilter implements BiConsumer<ClockBlock.Reader, ClockRunWr
       return false;
     }
     for (Cell cell : clock.cells()) {
-      // An INSERT from before a column was added reveals the column's invisible value.
+      // An INSERT that lacks an added column reveals the column's invisible value.
+      Column column = table.getColumn(cell.columnId());
       if (transformedIds.get(cell.columnId())
           || (!clock.isVisible()
-              && table.getColumn(cell.columnId()).addedVersion() > horizon.schemaVersion())) {
+              && (column.addedVersion() > horizon.schemaVersion()
+                  || (!column.isDropped() && table.canInsertOmit(column))))) {
         return false;
       }
     }
