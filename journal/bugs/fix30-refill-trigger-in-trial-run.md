@@ -13,8 +13,8 @@ the changes that do. `DisplacedRows` treats a repeated write as the firing's dup
 **Rejected on paper.** Restricting only the actions of merged DELETEs: fix31's trigger is a DELETE trigger, and an UPDATE trigger can delete a parent for good.
 Running a refill's action in the trial: a child that it does not insert again would never be seen to move.
 
-**Limit.** If two lines exchange two refreshed jobs, the changes wait in a cycle and one refresh precedes a move, so it resets that line's local row, as plain SQLite does in that order.
-A refill with `OR ROLLBACK` leaves no trace, so it still meets a moved child; it then fails and is listed. Both limits come from reading the code.
+**Limit.** If two lines exchange two refreshed jobs, the changes wait in a cycle and one refresh precedes a move, so it resets that line's local row, as plain SQLite does in that order ([local74](local74-exchange-resets-other-child.md)).
+A refill with `OR ROLLBACK` leaves no trace, so it still meets a moved child; it then fails and is listed. That limit comes from reading the code.
 
 **Cost.** One more trace event for each inserted child. Not measured.
 

@@ -362,6 +362,45 @@ class LocalActionShapeTest {
   }
 
   /**
+   * Each line moves to the next job, so the moves and the refills wait in a cycle. Every order
+   * resets a line, but none that the author's order keeps.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void keepsChildThatAuthorKeepsInCycleOfRefills(int jobCount) {
+    createSchema(
+        """
+        CREATE TABLE job(id INTEGER PRIMARY KEY, hours INT);
+        CREATE TABLE line(id INTEGER PRIMARY KEY, job_id INT REFERENCES job, amount INT);
+        CREATE TABLE local_job(id INTEGER PRIMARY KEY);
+        CREATE TABLE local_line(id INTEGER PRIMARY KEY, job_id REFERENCES local_job ON DELETE CASCADE, is_checked);
+        CREATE TRIGGER local_job_insert AFTER INSERT ON job BEGIN INSERT INTO local_job VALUES (new.id); END;
+        CREATE TRIGGER local_job_update AFTER UPDATE ON job BEGIN
+          REPLACE INTO local_job VALUES (new.id); INSERT INTO local_line SELECT id, job_id, 0 FROM line WHERE job_id = new.id; END;
+        CREATE TRIGGER local_line_insert AFTER INSERT ON line BEGIN INSERT INTO local_line VALUES (new.id, new.job_id, 0); END;
+        CREATE TRIGGER local_line_update AFTER UPDATE ON line BEGIN UPDATE local_line SET job_id = new.job_id WHERE id = old.id; END""");
+    List<String> statements = new ArrayList<>();
+    for (int id = 0; id < jobCount; id++) {
+      editAndCompare(
+          Text.format(
+              "INSERT INTO job VALUES (%1$d, 0); INSERT INTO line VALUES (%1$d, %1$d, 0)", id));
+      statements.add("UPDATE job SET hours = hours + 1 WHERE id = " + id);
+      statements.add("UPDATE line SET job_id = (job_id + 1) % " + jobCount + " WHERE id = " + id);
+      statements.add("UPDATE line SET amount = amount + 1 WHERE id = " + id);
+    }
+    Random random = new Random(jobCount);
+    String checkedSql = "SELECT id FROM local_line WHERE is_checked";
+    for (int round = 0; round < 40; round++) {
+      runOnLocalTables("UPDATE local_line SET is_checked = 1");
+      Collections.shuffle(statements, random);
+      editAndCompare(String.join("; ", statements), "SELECT id, job_id FROM local_line ORDER BY 1");
+      assertThat(queryRows(fleet.laptop.getDatabase(), checkedSql))
+          .as("statements=%s", statements)
+          .containsAll(queryRows(plain, checkedSql));
+    }
+  }
+
+  /**
    * The conversion of the file records the triggers. One that inserts the lines again needs the
    * action, and the others must keep the application's value on every path.
    */

@@ -284,6 +284,7 @@ final class ChangeOrder {
             .dropWhile(edge -> edge.target() != cycleStart)
             .min(
                 Comparator.comparing((Edge edge) -> edge.dependency().strength())
+                    .thenComparingLong(this::findRefillClock)
                     .thenComparingLong(Edge::target))
             .orElseThrow();
     database.execute(
@@ -292,6 +293,18 @@ final class ChangeOrder {
         weakest.target());
     listAbsentParent(weakest);
     return weakest.target();
+  }
+
+  /**
+   * Returns the clock of the target of a refill's edge, and 0 for another edge. A cycle of such
+   * edges starts with its earliest change, so it keeps each child that the authors' order keeps.
+   */
+  private long findRefillClock(Edge edge) {
+    return edge.dependency().strength() != Strength.REFILLED_CHILD
+        ? 0
+        : database.queryLong(
+            "SELECT clock FROM " + getStagingName(edge.target()) + " WHERE rowid = ?",
+            edge.target() & ID_MASK);
   }
 
   private void listAbsentParent(Edge edge) {
@@ -339,13 +352,15 @@ final class ChangeOrder {
     return database.queryList(sql, row -> row.getLong(0), parameters);
   }
 
-  private void storeLevel(long node, long level) {
+  private String getStagingName(long node) {
     int rank = (int) (node >> ID_BIT_COUNT);
     int tableIndex = rank < tables.size() ? tables.size() - 1 - rank : (rank - tables.size()) / 2;
+    return tables.get(tableIndex).getStagingName();
+  }
+
+  private void storeLevel(long node, long level) {
     database.execute(
-        "UPDATE " + tables.get(tableIndex).getStagingName() + " SET level = ? WHERE rowid = ?",
-        level,
-        node & ID_MASK);
+        "UPDATE " + getStagingName(node) + " SET level = ? WHERE rowid = ?", level, node & ID_MASK);
   }
 
   private void addDependencies(LocalTriggerSchema schema) {
