@@ -307,16 +307,76 @@ class OldApplicationTest {
     fleet.getReplicas().forEach(fleet::pushBatches);
     fleet.pullBatches(headquarters, batch -> true);
     fleet.advanceTime(Duration.ofDays(20));
-    new GarbageCollectionHorizon(Timestamp.toClock(fleet.getEpochMillis()), 2)
-        .storeHorizon(headquarters.getDatabase());
-    while (headquarters.compactRowClocks()) {
-      // Each call is one bounded step.
-    }
+    collectClocks(headquarters);
 
     fleet.editRows(laptop, "REPLACE INTO job(id, state) VALUES (1, 'done')");
     fleet.exchangeBatches();
 
     fleet.assertRows("SELECT state, priority FROM job", "'done'|5");
+  }
+
+  /** Random sites collect their row clocks between rounds of concurrent edits. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void replacesOfCollectedRowsConverge(int seed) {
+    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    fleet
+        .getReplicas()
+        .forEach(site -> site.setWriterMode(seed < 2 ? WriterMode.SQL : WriterMode.PAGE));
+    SplittableRandom random = new SplittableRandom(seed);
+    List<String> newTemplates =
+        List.of(
+            "INSERT OR IGNORE INTO job(id, priority, kind) VALUES (%1$d, %2$d, %2$d)",
+            "UPDATE job SET priority = %2$d WHERE id = %1$d", "DELETE FROM job WHERE id = %1$d");
+    for (int round = 0; round < 30; round++) {
+      for (int index = 0; index < 6; index++) {
+        Object[] values = {random.nextInt(3), round * 10 + index};
+        Replica site = fleet.getReplicas().get(random.nextInt(3));
+        if (site.equals(laptop)) {
+          runAtFleetTime(Text.format("REPLACE INTO job(id, state) VALUES (%d, %d)", values));
+        } else {
+          fleet.editRows(site, Text.format(newTemplates.get(random.nextInt(3)), values));
+        }
+      }
+      if (random.nextBoolean()) {
+        fleet.exchangeBatches();
+      }
+      laptop.sealEdits();
+      fleet.exchangeBatches();
+      fleet.assertRows(
+          "SELECT * FROM job",
+          CorrectionFleet.queryRows(fleet.getHeadquarters().getDatabase(), "SELECT * FROM job")
+              .toArray(String[]::new));
+      fleet.advanceTime(Duration.ofDays(20));
+      fleet.getReplicas().stream()
+          .filter(site -> random.nextBoolean())
+          .forEach(this::collectClocks);
+    }
+  }
+
+  /** A later file reads the added column of a row whose REPLACE arrives after that file. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 2",
+    "true, 2",
+    "false, (SELECT 2 * id FROM tag)",
+    "true, (SELECT 2 * id FROM tag)"
+  })
+  void lateReplaceKeepsConvertedValue(boolean isCollected, String factorSql) {
+    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    fleet.editRows(
+        fleet.getHeadquarters(), "INSERT INTO job(id, state, priority) VALUES (1, 'new', 5)");
+    fleet.exchangeBatches();
+    if (isCollected) {
+      fleet.advanceTime(Duration.ofDays(20));
+      fleet.getReplicas().forEach(this::collectClocks);
+    }
+    fleet.editRows(laptop, "REPLACE INTO job(id, state) VALUES (1, 'done')");
+    fleet.publishMigration("UPDATE job SET priority = priority * " + factorSql + ", kind = state");
+    laptop.getSchema().pinApplication(3);
+    fleet.syncAll();
+
+    fleet.assertRows("SELECT state, priority, kind FROM job", "'done'|10|'done'");
   }
 
   /** Release 0.4.0 rejects an INSERT that omits a column of its version. */
@@ -335,6 +395,14 @@ class OldApplicationTest {
     fleet.publishMigration(PRAGMA + ADDITIONS);
     fleet.syncAll();
     FeatureLevelStore.writeLevel(laptop.getDatabase(), level);
+  }
+
+  private void collectClocks(Replica site) {
+    new GarbageCollectionHorizon(Timestamp.toClock(fleet.getEpochMillis()), 2)
+        .storeHorizon(site.getDatabase());
+    while (site.compactRowClocks()) {
+      // Each call is one bounded step.
+    }
   }
 
   /** Leaves the laptop's edit unsealed. */
