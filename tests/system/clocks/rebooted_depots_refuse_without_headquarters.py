@@ -11,6 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.clocks import DAY_S, JOB_SCHEMA_SQL, MINUTE_S, MachineClocks, run_sync, stop_server
 from fleet import Fleet, check_equal, run_scenario
+from support.depot_links import wait_for_depot_links
 
 
 def reboot_without_headquarters(fleet: Fleet, is_control: bool) -> None:
@@ -19,6 +20,7 @@ def reboot_without_headquarters(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("d1")
     fleet.add_depot("d2")
     fleet.add_devices("a", "b")
+    wait_for_depot_links(fleet)
     fleet.sync_all("d1")
     for depot in list(fleet.servers):
         stop_server(fleet, depot)

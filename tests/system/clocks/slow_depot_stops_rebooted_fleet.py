@@ -11,6 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.clocks import HOUR_S, JOB_SCHEMA_SQL, MINUTE_S, NOTE_SQL, MachineClocks, run_sync, stop_server
 from fleet import Fleet, check_equal, run_scenario
+from support.depot_links import wait_for_depot_links
 
 
 def boot_slow_depot(fleet: Fleet, is_control: bool) -> None:
@@ -19,6 +20,7 @@ def boot_slow_depot(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("d1")
     fleet.add_depot("d2")
     fleet.add_devices("a")
+    wait_for_depot_links(fleet)
     for depot in list(fleet.servers):
         stop_server(fleet, depot)
     clocks.advance_time(12 * HOUR_S)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, HEADQUARTERS, run_scenario, wait_until
-from support.depot_links import wait_for_held_edits
+from support.depot_links import wait_for_depot_links, wait_for_held_edits
 from support.recovery import JOB_SQL
 
 
@@ -19,6 +19,7 @@ def skip_lost_batch(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("south")
     fleet.join_site("laptop", "device")
     fleet.add_devices("relay")
+    wait_for_depot_links(fleet)
     fleet.kill_server(HEADQUARTERS)
     fleet.execute_sql("laptop", "UPDATE job SET price = 11 WHERE id = 1")
     fleet.run_command("sync", "laptop", "--depot", fleet.addresses["north"], expected_code=None)

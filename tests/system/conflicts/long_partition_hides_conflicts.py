@@ -16,6 +16,7 @@ from support.clocks import (
     stop_server,
 )
 from fleet import Fleet, check_equal, run_scenario, wait_until
+from support.depot_links import wait_for_depot_links
 
 WEST_DEPOTS = ["hq", "d1"]
 EAST_DEPOTS = ["d2", "d3"]
@@ -32,6 +33,7 @@ def partition_depots(fleet: Fleet, is_control: bool) -> None:
     for depot in "d1", "d2", "d3":
         fleet.add_depot(depot)
     fleet.add_devices("west", "east")
+    wait_for_depot_links(fleet)
 
     # The sides never run at the same time, which is equivalent to a partition.
     for depot in EAST_DEPOTS:

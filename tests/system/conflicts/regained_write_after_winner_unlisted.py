@@ -21,6 +21,7 @@ from support.clocks import (
     run_sync,
     stop_server,
 )
+from support.depot_links import wait_for_depot_links
 
 
 def regain_lost_write(fleet: Fleet, is_control: bool) -> None:
@@ -29,6 +30,7 @@ def regain_lost_write(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("d1")
     fleet.add_depot("d2")
     fleet.add_devices("a", "b")
+    wait_for_depot_links(fleet)
     fleet.run_command("backup", "a", fleet.root / "a.backup")
     if not is_control:
         clocks.advance_time(12 * DAY_S)

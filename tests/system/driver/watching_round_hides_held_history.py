@@ -8,6 +8,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from support.sync_processes import JOB_SQL, stop_server, try_sync
 from fleet import Fleet, check_true, get_class_path, get_skewed_environment, run_scenario, wait_until
+from support.depot_links import wait_for_depot_links
 
 
 def sync_without_history(fleet: Fleet, is_control: bool) -> None:
@@ -15,6 +16,7 @@ def sync_without_history(fleet: Fleet, is_control: bool) -> None:
     for depot in "north", "south":
         fleet.add_depot(depot)
     fleet.add_devices("reader", "late")
+    wait_for_depot_links(fleet)
     fleet.sync_all()
     fleet.run_command("sql", "late", "UPDATE job SET state = 'late' WHERE id = 1")
     for depot in "hq", "north", "south":

@@ -5,7 +5,6 @@ Trigger: the voter is killed as it stores its acceptance. The operator abandons 
 publishes another one. In the control the voter is killed before `migrate`. Needs strace.
 """
 
-import json
 import shutil
 import subprocess
 import sys
@@ -14,6 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import HEADQUARTERS, Fleet, MissingPrerequisite, SetupError, check_equal, run_scenario, wait_until
+from support.depot_links import wait_for_voter
 
 SCHEMA_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, hours REAL); INSERT INTO job VALUES (1, 2.5);"
 ACCEPTANCE_FSYNC_NUMBER = 2  # The first one stores the promise.
@@ -23,16 +23,6 @@ MAX_ATTEMPT_COUNT = 6
 
 class MissedAcceptance(SetupError):
     """strace counts calls per thread, so the kill is late if two threads store the promise and the acceptance."""
-
-
-def wait_for_voter(fleet: Fleet, depot: str) -> None:
-    """Wait until headquarters and `depot` have both stored the chain entry that makes `depot` a voter."""
-
-    def lists_voter(site: str) -> bool:
-        members = json.loads(fleet.run_command("fleet", site, "--json").stdout)["sites"]
-        return any(member["name"] == depot and member["is_voter"] for member in members)
-
-    wait_until(lambda: lists_voter(HEADQUARTERS) and lists_voter(depot), f"{depot} is a voter")
 
 
 def kill_voter_at_acceptance(fleet: Fleet) -> subprocess.Popen[bytes]:

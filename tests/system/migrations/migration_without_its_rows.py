@@ -6,6 +6,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
+from support.depot_links import wait_for_depot_links
 from support.migrations import write_migration
 
 SCHEMA = """
@@ -26,6 +27,7 @@ def migrate_without_server(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("north")
     fleet.add_depot("south")
     fleet.add_devices("a")
+    wait_for_depot_links(fleet)
     fleet.sync_device("a", "north")
     if not is_control:
         fleet.kill_server("hq")

@@ -11,6 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_true, run_scenario, wait_until
 from support.clocks import DAY_S, JOB_SCHEMA_SQL, MachineClocks
+from support.depot_links import wait_for_depot_links
 from support.sync_processes import try_sync
 
 ROW_SQL = "SELECT note FROM job WHERE id = 3"
@@ -23,6 +24,7 @@ def revoke_depots_of_collected_edit(fleet: Fleet) -> MachineClocks:
     fleet.add_depot("north")
     fleet.add_depot("south")  # A device collects row clocks only at a depot that reaches another.
     fleet.add_devices("laptop")
+    wait_for_depot_links(fleet)
     fleet.sync_when_connected("laptop", "north")
     fleet.kill_server("hq")
     clocks.execute_sql("north", "INSERT INTO job VALUES (3, 'dispatched')")

@@ -147,6 +147,16 @@ def wait_for_depot_links(fleet: Fleet) -> None:
         wait_until(lambda: has_reports(depot), f"{depot=} has the reports of {depots=}", 120)
 
 
+def list_voters(fleet: Fleet, site: str) -> list[str]:
+    members = json.loads(fleet.run_command("fleet", site, "--json").stdout)["sites"]
+    return sorted(member["name"] for member in members if member["is_voter"])
+
+
+def wait_for_voter(fleet: Fleet, depot: str) -> None:
+    """Wait until headquarters and `depot` have both stored the chain entry that makes `depot` a voter."""
+    wait_until(lambda: all(depot in list_voters(fleet, site) for site in (HEADQUARTERS, depot)), f"{depot} is a voter")
+
+
 def count_rows(fleet: Fleet, site: str, table: str) -> int:
     return fleet.query_rows(site, f"SELECT count(*) FROM {table}")[0][0]
 

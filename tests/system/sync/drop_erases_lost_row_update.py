@@ -14,7 +14,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import HEADQUARTERS, Fleet, check_true, run_scenario, wait_until
-from support.depot_links import wait_for_held_edits
+from support.depot_links import wait_for_depot_links, wait_for_held_edits
 
 SCHEMA_SQL = "CREATE TABLE job(id INTEGER PRIMARY KEY, note TEXT, hours REAL);"
 SETTLE_DELAY_S = 3
@@ -42,6 +42,7 @@ def lose_first_batch(fleet: Fleet) -> None:
     fleet.add_depot("south")
     fleet.join_site("laptop", "device")
     fleet.add_devices("relay")
+    wait_for_depot_links(fleet)
     fleet.kill_server(HEADQUARTERS)
     fleet.execute_sql("laptop", "INSERT INTO job VALUES (1, 'first', 1)")
     fleet.run_command("sync", "laptop", "--depot", fleet.addresses["north"], expected_code=None)

@@ -12,6 +12,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario, wait_until
 from support.clocks import JOB_SCHEMA_SQL, FaketimeClocks, run_sync, start_watch, stop_server
+from support.depot_links import wait_for_depot_links
 
 COMMIT_COUNT = 70
 
@@ -21,6 +22,7 @@ def return_with_duplicate(fleet: Fleet, is_control: bool) -> None:
     for site in "north", "south", "east":
         fleet.add_depot(site)
     fleet.add_devices("laptop")
+    wait_for_depot_links(fleet)
     fleet.sync_when_connected("laptop", "north")
     stopped_sites = [] if is_control else ["hq", "south", "east"]
     for site in stopped_sites:
