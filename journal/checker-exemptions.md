@@ -6,7 +6,7 @@ and on generated histories. Rows without a result were only read. "No bug" means
 
 | Check | Exemption | Outcome | Stands for |
 |---|---|---|---|
-| `DroppedValueRule` | Headquarters need not list a value older than its snapshot | Kept. It hid a [new bug](bugs/list34-snapshot-omits-late-dropped-value.md) | list34 |
+| `DroppedValueRule` | Headquarters need not list a value older than its snapshot | Kept. It hid a [new bug](bugs/list34-snapshot-omits-late-dropped-value.md) | list34, since fixed. A value that was replaced before the drop still needs it |
 | | Nor need other sites, except the author | Kept | No bug: no entry is promised there |
 | `DroppedValueChecker` | Uses the product's rule for lateness | Kept. `DroppedValueRule` and the load have their own | No bug |
 | Simulator, P9 | Edits before an upgrade | **Removed.** Only 0.1.0 listed no conflicts | |

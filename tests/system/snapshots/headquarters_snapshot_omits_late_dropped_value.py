@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """P9: headquarters lists a late value of a dropped column, also if it receives that edit in a snapshot.
 
-A pinned depot merges the edit before it applies the drop, so its snapshot lists no value.
+A pinned depot merges the edit before it applies the drop.
 Trigger: that depot loses log.db while headquarters is stopped. In the control it keeps its log.
 """
 
@@ -9,8 +9,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import ISOLATED_EXIT_CODE, Fleet, check_equal, check_open_promise, run_scenario, wait_until
-from support.depot_links import poll_until
+from fleet import ISOLATED_EXIT_CODE, Fleet, check_equal, run_scenario, wait_until
 from support.migrations import list_dropped_values
 from support.recovery import stop_server
 
@@ -49,10 +48,7 @@ def receive_late_value(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_when_connected("laptop")
 
     check_equal(list_values(fleet, "laptop"), EXPECTED_VALUES, "dropped values at site=laptop")
-    check_open_promise(
-        poll_until(lambda: list_values(fleet, "hq") == EXPECTED_VALUES, 5),
-        f"site=hq lists dropped values {list_values(fleet, 'hq')}, expected {EXPECTED_VALUES}",
-    )
+    check_equal(list_values(fleet, "hq"), EXPECTED_VALUES, "dropped values at site=hq")
 
 
 run_scenario(receive_late_value)

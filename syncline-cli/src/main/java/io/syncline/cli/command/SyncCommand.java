@@ -143,7 +143,9 @@ final class SyncCommand extends SiteCommand {
     }
     try (Replica replica = site.openReplica()) {
       site.applyMigrations(replica); // The round has brought every earlier edit that it can.
-      Corrector corrector = new Corrector(replica);
+      Corrector corrector =
+          new Corrector(replica)
+              .setOnlyDepot(site.getControlStore().getView().getDepots().size() == 1);
       boolean isDue = corrector.isDue();
       CorrectionLock.runCorrection(
           site,

@@ -11,7 +11,7 @@ import java.util.Map;
  * Decides which sites must list a value of a dropped column. A value is late if headquarters lacked
  * it when it published the drop. Headquarters and the author must list every late value, and any
  * other site those that it merges from the log after the drop. Headquarters is exempt for values
- * that precede its last snapshot, because of the known issue list34.
+ * that precede its last snapshot, which lacks those that were replaced before the drop.
  */
 final class DroppedValueRule {
   /** By author, the highest sequence that headquarters has shown, before or after a restore. */

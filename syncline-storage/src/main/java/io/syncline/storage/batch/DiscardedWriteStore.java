@@ -27,12 +27,13 @@ import java.util.stream.IntStream;
 
 /**
  * Lists the late writes that a migration drops or that its transforms ignore. Headquarters lists
- * those of every author, and any other site its own. A device also lists the dropped values of
- * other authors that were in a log that it has lost, because no other copy of them may reach
- * headquarters. Each method needs a write transaction.
+ * those of every author, and any other site its own. It also lists the dropped values of other
+ * authors of which no other copy may reach headquarters: a device those of a log that it has lost,
+ * and a depot all, because headquarters can load its snapshot instead of its log. Each method needs
+ * a write transaction.
  */
 public final class DiscardedWriteStore {
-  /** The metadata entry of {@link #recordLogLoss}. */
+  /** The metadata entry of {@link #recordLogLoss} and {@link #listAllAuthors}. */
   public static final String LOG_LOSS_CLOCK = "log_loss_clock";
 
   private final Database database;
@@ -53,6 +54,14 @@ public final class DiscardedWriteStore {
         .setValue(
             LOG_LOSS_CLOCK,
             new AppliedBatches(database).getMaxClocks().values().stream().reduce(0L, Math::max));
+  }
+
+  /** Makes a depot list the dropped values of every author. Writes only on the first call. */
+  public static void listAllAuthors(Database database) {
+    Metadata metadata = new Metadata(database);
+    if (metadata.getLong(LOG_LOSS_CLOCK) != Long.MAX_VALUE) {
+      database.runInTransaction(() -> metadata.setValue(LOG_LOSS_CLOCK, Long.MAX_VALUE));
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.syncline.storage.batch;
 
 import io.syncline.core.batch.MissedWriteNotice;
+import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -65,6 +67,7 @@ public final class DroppedValues {
   private static final String COUNTER_NAME = "dropped_value_count";
   private static final int SITE_ID_INDEX = 4;
   private static final int VERSION_INDEX = 6;
+  private static final int RECEIVED_AT_INDEX = 7;
   private static final int MAX_NOTICE_BYTES = 1 << 20;
 
   private final Database database;
@@ -218,14 +221,29 @@ public final class DroppedValues {
     }
   }
 
-  void storeNotice(MissedWriteNotice notice, IntPredicate isListedAuthor) {
-    for (List<Value> row : notice.rows()) {
-      if (row.get(SITE_ID_INDEX) instanceof Value.IntegerValue siteId
-          && isListedAuthor.test((int) siteId.value())) {
-        addToValueCount(insertRow(MISSED_TABLE, row.toArray()));
-      }
-      insertRow(NOTICE_TABLE, row.toArray());
+  /** An entry's retention starts at {@code nowMillis}, because the notice can be weeks old. */
+  void storeNotice(MissedWriteNotice notice, IntPredicate isListedAuthor, long nowMillis) {
+    notice
+        .rows()
+        .forEach(row -> storeNoticeRow(row, isListedAuthor, millis -> Math.max(millis, nowMillis)));
+  }
+
+  private void storeNoticeRow(
+      List<Value> row, IntPredicate isListedAuthor, LongUnaryOperator timeAdjuster) {
+    if (row.get(SITE_ID_INDEX) instanceof Value.IntegerValue siteId
+        && isListedAuthor.test((int) siteId.value())) {
+      addEntry(MISSED_TABLE, row, timeAdjuster);
     }
+    insertRow(NOTICE_TABLE, row.toArray());
+  }
+
+  /** {@code timeAdjuster} maps the row's {@code received_at} to that of the entry. */
+  private void addEntry(String tableName, List<Value> row, LongUnaryOperator timeAdjuster) {
+    Object[] values = row.toArray();
+    if (row.get(RECEIVED_AT_INDEX) instanceof Value.IntegerValue millis) {
+      values[RECEIVED_AT_INDEX] = Value.ofInteger(timeAdjuster.applyAsLong(millis.value()));
+    }
+    addToValueCount(insertRow(tableName, values));
   }
 
   /**
@@ -287,31 +305,54 @@ public final class DroppedValues {
                     && version.value() <= schemaVersion);
   }
 
-  /** Adds the values that another replica's file keeps. */
+  /** Adds the values that an earlier file of this site keeps. */
   public void copyFrom(Database source) {
+    copyEntries(source, "true", "true", LongUnaryOperator.identity());
+  }
+
+  /**
+   * Adds the values of {@code snapshot} that this site lists. The retention of one that follows
+   * {@code completeMillis} starts at {@code nowMillis}; the site can have purged an earlier one.
+   */
+  public void copyFromSnapshot(Database snapshot, long completeMillis, long nowMillis) {
+    long siteId = metadata.getLong("site_id");
+    String isListedSql = siteId == Migration.AUTHOR_SITE_ID ? "true" : "site_id = " + siteId;
+    copyEntries(
+        snapshot,
+        isListedSql + " OR clock <= " + metadata.getLong(DiscardedWriteStore.LOG_LOSS_CLOCK),
+        isListedSql,
+        millis -> millis > completeMillis ? Math.max(millis, nowMillis) : millis);
+  }
+
+  private void copyEntries(
+      Database source,
+      String droppedConditionSql,
+      String missedConditionSql,
+      LongUnaryOperator timeAdjuster) {
     if (hasNoticeTable(source)) { // The internal tables of release 0.4.0 lack it.
       long siteId = metadata.getLong("site_id");
-      source.forEachRow(
-          "SELECT * FROM " + NOTICE_TABLE,
-          row ->
-              storeNotice(
-                  new MissedWriteNotice(
-                      List.of(
-                          IntStream.range(0, row.getColumnCount())
-                              .mapToObj(row::getValue)
-                              .toList())),
-                  authorId -> authorId == siteId));
+      forEachRow(
+          source,
+          NOTICE_TABLE,
+          "true",
+          row -> storeNoticeRow(row, authorId -> authorId == siteId, timeAdjuster));
     }
-    for (String tableName : TABLES) {
-      source.forEachRow(
-          "SELECT * FROM " + tableName,
-          row ->
-              metadata.addToCounter(
-                  COUNTER_NAME,
-                  insertRow(
-                      tableName,
-                      IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toArray())));
-    }
+    forEachRow(
+        source,
+        DROPPED_TABLE,
+        droppedConditionSql,
+        row -> addEntry(DROPPED_TABLE, row, timeAdjuster));
+    forEachRow(
+        source, MISSED_TABLE, missedConditionSql, row -> addEntry(MISSED_TABLE, row, timeAdjuster));
+  }
+
+  private static void forEachRow(
+      Database source, String tableName, String conditionSql, Consumer<List<Value>> consumer) {
+    source.forEachRow(
+        "SELECT * FROM " + tableName + " WHERE " + conditionSql,
+        row ->
+            consumer.accept(
+                IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toList()));
   }
 
   private static Object[] formatRow(

@@ -72,7 +72,7 @@ public final class MissedEditStore {
     if (CorrectionConfirmations.isConfirmation(batch)) {
       new CorrectionConfirmations(database).storeNotice(batch);
     } else if (!ShadowInputs.hasInputClocks(notice)) {
-      store.storeNotice(notice, this::isListedAuthor);
+      store.storeNotice(notice, this::isListedAuthor, clock.getEpochMillis());
     } else if (siteId == Migration.AUTHOR_SITE_ID) {
       new ShadowInputs(database).storeInputClocks(notice);
     }
@@ -189,7 +189,7 @@ public final class MissedEditStore {
     new DroppedValues(source)
         .forEachNotice(
             notice -> {
-              store.storeNotice(notice, isListedAuthor);
+              store.storeNotice(notice, isListedAuthor, clock.getEpochMillis());
               Catalog catalog = latestMigration.getCatalog();
               notice
                   .splitByPartition(catalog)

@@ -99,6 +99,20 @@ public final class SnapshotRecovery {
   }
 
   /**
+   * Returns whether {@code snapshotFile} is on a schema version that the horizon of {@code
+   * database} excludes, and has collected no more than it. Such a snapshot must migrate before it
+   * is loaded.
+   */
+  public static boolean precedesCollectedMigration(Path snapshotFile, Database database) {
+    GarbageCollectionHorizon horizon = GarbageCollectionHorizon.readHorizon(database);
+    try (Database snapshot = Database.openReadOnly(snapshotFile)) {
+      HistorySource source = HistorySource.readSource(snapshot);
+      return source.schemaVersion() < horizon.schemaVersion()
+          && !source.horizon().exceedsHorizon(horizon);
+    }
+  }
+
+  /**
    * Passes the rows of {@code source} with writes that {@code target} lacks and whose clocks are
    * collected. Those writes have a {@link Timestamp#isRecoveryTime recovery time}. Changes no file.
    * Call it on a read snapshot of each, with the {@code catalog} that both have.

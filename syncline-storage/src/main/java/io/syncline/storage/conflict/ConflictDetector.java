@@ -12,6 +12,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.StoredRows;
@@ -352,7 +353,8 @@ public final class ConflictDetector {
           && (isSeal
               ? !foldedEdits.mayBeInAppliedBatch(time)
                   && !rules.mayBeFoldedByCopy(time, loss.winnerTime())
-              : !isWriteOfCopy(rules, key, writes.get(index).cell()))) {
+              : !isWriteOfCopy(rules, key, writes.get(index).cell())
+                  && !isReceivedCorrection(time))) {
         // No site has seen an edit before its first seal. A received one may be an old duplicate.
         boolean isDeleted = Objects.equals(loss.winnerTime(), merged.deleteTime());
         Conflict.Kind kind = isDeleted ? Conflict.Kind.DELETED : Conflict.Kind.OVERWRITTEN;
@@ -377,6 +379,16 @@ public final class ConflictDetector {
         storeConcurrentDelete(rules, merged, writes.get(index).cell());
       }
     }
+  }
+
+  /**
+   * A correction is first merged as a received batch. It is dated before the writes on the new
+   * schema, so a winner that has replaced one of those is no evidence that it has seen it.
+   */
+  private boolean isReceivedCorrection(Timestamp time) {
+    return !context.isSnapshot
+        && context.siteId == Migration.AUTHOR_SITE_ID
+        && CorrectionConfirmations.isCorrection(time.siteId());
   }
 
   /**

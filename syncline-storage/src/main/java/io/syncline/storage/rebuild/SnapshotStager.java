@@ -1,8 +1,10 @@
 package io.syncline.storage.rebuild;
 
+import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.rebuild.load.SnapshotLoader;
@@ -36,6 +38,9 @@ public final class SnapshotStager {
       }
       schema.setPin(schemaVersion);
       migrationInstaller.accept(staged);
+      if (siteId == Migration.AUTHOR_SITE_ID) {
+        omitShadows(staged, schemaVersion);
+      }
       schema.applyPendingMigrations(/* awaitsClocks= */ true);
       if (schema.getVersion() < schemaVersion) {
         throw new StaleSnapshotException(schema.getVersion(), schemaVersion);
@@ -50,6 +55,22 @@ public final class SnapshotStager {
     }
     try (Database snapshot = Database.open(snapshotFile, clock)) {
       snapshot.executeScript("PRAGMA journal_mode = DELETE");
+    }
+  }
+
+  /**
+   * The live headquarters corrects or lists the late edits of the snapshot when it loads it. A
+   * recorded shadow keeps {@code staged} from copying its own, and from listing those edits.
+   */
+  private static void omitShadows(Replica staged, int schemaVersion) {
+    ReplicaSchema schema = staged.getSchema();
+    for (int version = schema.getVersion() + 1; version <= schemaVersion; version++) {
+      if (schema
+          .findMigration(version)
+          .filter(migration -> migration.getResidualEffects().isCorrectable())
+          .isPresent()) {
+        new LateEditQueue(staged.getDatabase()).setGeneration(version, 0);
+      }
     }
   }
 }

@@ -101,6 +101,7 @@ final class CorrectionTask {
   }
 
   private CompletableFuture<Boolean> correctLateEdits() {
+    boolean isOnlyDepot = services.getControl().getView().getDepots().size() == 1;
     return services
         .getApplier()
         .awaitApplied(new VersionVector(services.getLog().getHeads().getOffsets()))
@@ -113,6 +114,7 @@ final class CorrectionTask {
                             /* waitsForLock= */ false,
                             directory ->
                                 new Corrector(replica)
+                                    .setOnlyDepot(isOnlyDepot)
                                     .correctLateEdits(
                                         BatchLog.of(services.getSite()::openLog),
                                         directory,

@@ -11,6 +11,7 @@ import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.migration.ResidualBlocks;
@@ -26,6 +27,7 @@ import io.syncline.sync.control.JoinState;
 import io.syncline.sync.files.SiteOwnership;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.security.Credentials;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -249,6 +251,10 @@ public final class Site implements AutoCloseable {
     ResidualBlocks blocks = new ResidualBlocks(replica.getDatabase());
     Stream.concat(unapplied, migrations.stream())
         .forEach(migration -> blocks.copyMissingBlocks(migration, store::findResidualBlock));
+    if (store.getIdentity().role() == Role.DEPOT
+        && (schema.getVersion() < knownVersion || !migrations.isEmpty())) {
+      DiscardedWriteStore.listAllAuthors(replica.getDatabase());
+    }
     if (!migrations.isEmpty()) {
       replica.getDatabase().runInTransaction(() -> migrations.forEach(schema::addMigration));
     }

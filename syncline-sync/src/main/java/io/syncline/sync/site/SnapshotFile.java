@@ -16,10 +16,14 @@ import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.migration.MigrationStore;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxEditor;
+import io.syncline.storage.rebuild.LogReplay;
+import io.syncline.storage.rebuild.RebuildPipeline;
+import io.syncline.storage.rebuild.SnapshotStager;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.OmittedBlocks;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -232,6 +236,21 @@ public final class SnapshotFile {
       }
       try (Replica replica = site.openReplica()) {
         site.applyMigrations(replica);
+        if (site.getIdentity().role() == Role.HEADQUARTERS
+            && SnapshotRecovery.precedesCollectedMigration(snapshot, replica.getDatabase())) {
+          if (held.isAll()) {
+            // The rebuild returns the row clocks that late edits and their corrections need.
+            site.createRebuildPipeline(replica, RebuildPipeline.Scope.ALL_TRANSACTIONS)
+                .rebuildReplica(snapshot, () -> {});
+            return List.of();
+          }
+          new SnapshotStager(replica, site::installMigrations)
+              .advanceSnapshot(
+                  snapshot,
+                  replica.getSiteId(),
+                  replica.getSchema().getVersion(),
+                  new LogReplay(site::openLog, depotId -> false)::mergeLog);
+        }
         SnapshotRecovery.dateCollectedEdits(
             snapshot, replica.getDatabase(), replica.getOutbox(), replica.getSchema().getCatalog());
         replica.mergeSnapshot(snapshot);

@@ -339,7 +339,10 @@ final class SnapshotMerge {
     boolean isVectorCovered =
         new AppliedBatches(snapshot).getVector().covers(stores.applied.getVector());
     stores.applied.copyFrom(snapshot);
-    stores.dropped.copyFrom(snapshot);
+    stores.dropped.copyFromSnapshot(
+        snapshot,
+        new CompletenessWatermark(stores.database).getCompleteMillis(),
+        stores.clock.getEpochMillis());
     new RekeyedRows(stores.database).recordSnapshot(snapshot, stores.siteId);
     new UnverifiedBatches(stores.database).copyFrom(snapshot, catalog);
     stores.advanceClock(MergeStores.readMaxClock(snapshot));
