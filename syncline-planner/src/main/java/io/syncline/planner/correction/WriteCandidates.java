@@ -163,7 +163,7 @@ final class WriteCandidates {
     }
   }
 
-  private static String formatCase(int columnId, Timestamp time) {
+  static String formatCase(int columnId, Timestamp time) {
     return Text.format("discarded %d %s", columnId, time);
   }
 

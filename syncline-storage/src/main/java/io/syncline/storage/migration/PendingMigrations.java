@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,6 +139,11 @@ public final class PendingMigrations {
 
   /** Applies the next {@code migrations} in the caller's transaction. */
   public void runMigrations(List<Migration> migrations) {
+    runMigrations(migrations, List::of);
+  }
+
+  /** Merges the batches of {@code corrections} together with a migration's residual batches. */
+  private void runMigrations(List<Migration> migrations, Supplier<List<Batch>> corrections) {
     Catalog previous = schema.getCatalog();
     List<ValidationError> drift = previous.getVersion() == 0 ? List.of() : schema.findDrift();
     if (!drift.isEmpty()) {
@@ -147,7 +153,8 @@ public final class PendingMigrations {
     for (Migration migration : migrations) {
       List<Batch> batches = new ResidualBlocks(database).openBatches(migration);
       if (!batches.isEmpty()) {
-        Objects.requireNonNull(residualMerger, "residualMerger").accept(batches);
+        Objects.requireNonNull(residualMerger, "residualMerger")
+            .accept(Stream.concat(batches.stream(), corrections.get().stream()).toList());
         runner.runTrailingSteps(migration);
       }
       new StagedEdits(database).deleteVersion(migration.getVersion());
@@ -156,9 +163,17 @@ public final class PendingMigrations {
 
   /** Like {@link #runMigrations}, but also adapts the site's own objects. */
   public void runSiteMigrations(List<Migration> migrations, Set<SchemaObject> blamedObjects) {
+    runSiteMigrations(migrations, blamedObjects, List::of);
+  }
+
+  private void runSiteMigrations(
+      List<Migration> migrations,
+      Set<SchemaObject> blamedObjects,
+      Supplier<List<Batch>> corrections) {
     try {
       new SiteObjects(schema)
-          .runPreservingObjects(migrations, blamedObjects, () -> runMigrations(migrations));
+          .runPreservingObjects(
+              migrations, blamedObjects, () -> runMigrations(migrations, corrections));
     } catch (RuntimeException e) {
       schema.discardInspection();
       throw e;
@@ -375,11 +390,19 @@ public final class PendingMigrations {
         && !isAwaitingClocks(group.get(0))
         && !recordCorrectionWait(group.get(0))) {
       new DropArchive(schema).writeArchive(group.get(0));
-      runSiteMigrations(group, blamedObjects);
-      List<Batch> corrections =
-          awaitsCorrections
-              ? new CorrectionWait(schema, group.get(0), Subscription.ALL).releaseCorrections()
-              : List.of();
+      Supplier<List<Batch>> correctionReleaser =
+          () ->
+              awaitsCorrections
+                  ? new CorrectionWait(schema, group.get(0), Subscription.ALL).releaseCorrections()
+                  : List.of();
+      // In one merge, local triggers do not see what a correction undoes. A trigger that the
+      // migration suspends on this site must fire for the corrections afterwards.
+      boolean isOneMerge =
+          !group.get(0).getResidualEffects().batches().isEmpty()
+              && blamedObjects.isEmpty()
+              && SiteObjects.listReplacedTables(group.get(0)).isEmpty();
+      runSiteMigrations(group, blamedObjects, isOneMerge ? correctionReleaser : List::of);
+      List<Batch> corrections = isOneMerge ? List.of() : correctionReleaser.get();
       if (!corrections.isEmpty()) {
         Objects.requireNonNull(residualMerger, "residualMerger").accept(corrections);
       }
