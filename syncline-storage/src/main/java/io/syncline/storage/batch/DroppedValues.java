@@ -307,28 +307,25 @@ public final class DroppedValues {
 
   /** Adds the values that an earlier file of this site keeps. */
   public void copyFrom(Database source) {
-    copyEntries(source, "true", "true", LongUnaryOperator.identity());
+    copyEntries(source, "true", LongUnaryOperator.identity());
   }
 
   /**
-   * Adds the values of {@code snapshot} that this site lists. The retention of one that follows
-   * {@code completeMillis} starts at {@code nowMillis}; the site can have purged an earlier one.
+   * Adds the dropped values of {@code snapshot}, and its missed writes that this site lists. The
+   * retention of one that follows {@code completeMillis} starts at {@code nowMillis}; the site can
+   * have purged an earlier one.
    */
   public void copyFromSnapshot(Database snapshot, long completeMillis, long nowMillis) {
     long siteId = metadata.getLong("site_id");
     String isListedSql = siteId == Migration.AUTHOR_SITE_ID ? "true" : "site_id = " + siteId;
     copyEntries(
         snapshot,
-        isListedSql + " OR clock <= " + metadata.getLong(DiscardedWriteStore.LOG_LOSS_CLOCK),
         isListedSql,
         millis -> millis > completeMillis ? Math.max(millis, nowMillis) : millis);
   }
 
   private void copyEntries(
-      Database source,
-      String droppedConditionSql,
-      String missedConditionSql,
-      LongUnaryOperator timeAdjuster) {
+      Database source, String missedConditionSql, LongUnaryOperator timeAdjuster) {
     if (hasNoticeTable(source)) { // The internal tables of release 0.4.0 lack it.
       long siteId = metadata.getLong("site_id");
       forEachRow(
@@ -337,11 +334,7 @@ public final class DroppedValues {
           "true",
           row -> storeNoticeRow(row, authorId -> authorId == siteId, timeAdjuster));
     }
-    forEachRow(
-        source,
-        DROPPED_TABLE,
-        droppedConditionSql,
-        row -> addEntry(DROPPED_TABLE, row, timeAdjuster));
+    forEachRow(source, DROPPED_TABLE, "true", row -> addEntry(DROPPED_TABLE, row, timeAdjuster));
     forEachRow(
         source, MISSED_TABLE, missedConditionSql, row -> addEntry(MISSED_TABLE, row, timeAdjuster));
   }
