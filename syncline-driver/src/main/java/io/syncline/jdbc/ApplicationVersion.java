@@ -13,7 +13,7 @@ import java.util.List;
 /**
  * The {@code schemaVersion} of one connection. A site stores one application version, which decides
  * the columns that a REPLACE keeps, and applications of several versions can share a site. So a
- * connection commits edits only while the stored version is its own.
+ * connection commits edits only while the stored version is its own, and the schema admits it.
  */
 final class ApplicationVersion {
   private static final String SELECT_VERSION_SQL =
@@ -21,11 +21,16 @@ final class ApplicationVersion {
           "SELECT value FROM main._syncline_meta WHERE name = '%s'",
           DisplacedRowRecord.APPLICATION_VERSION_NAME);
   private static final String SELECT_SEQUENCE_SQL = "SELECT " + OutboxSql.LAST_SEQUENCE;
+  private static final String SELECT_SITE_VERSION_SQL =
+      "SELECT version FROM main._syncline_migration WHERE is_applied ORDER BY 1 DESC LIMIT 1";
 
   private final SynclineConnection connection;
   private final SharedSite site;
   private final WalRestartControl restarts;
   private final int version;
+
+  /** The last schema version that is known to admit {@link #version}. */
+  private int compatibleVersion;
 
   /** {@code version} is 0 if the application names none. */
   ApplicationVersion(
@@ -68,9 +73,7 @@ final class ApplicationVersion {
 
   /** Call before such a transaction commits. Rolls it back if it edited under another version. */
   void checkDeferredCommit() throws SQLException {
-    if (isReplaced()
-        && Long.parseLong(connection.queryTexts(SELECT_SEQUENCE_SQL).get(0))
-            > Long.parseLong(callSite(() -> site.queryTexts(SELECT_SEQUENCE_SQL)).get(0))) {
+    if (isReplaced() && hasUncommittedEdits()) {
       connection.getDatabase()._exec("ROLLBACK");
       throw new SQLTransactionRollbackException(
           Text.format(
@@ -82,11 +85,42 @@ final class ApplicationVersion {
     }
   }
 
+  /** Call before each commit. Fails if the transaction has edited a schema that excludes it. */
+  void checkCommit() throws SQLException {
+    if (!isSet()) {
+      return;
+    }
+    int siteVersion = Integer.parseInt(connection.queryTexts(SELECT_SITE_VERSION_SQL).get(0));
+    if (siteVersion > compatibleVersion) {
+      compatibleVersion = findCompatibleVersion();
+    }
+    if (siteVersion > compatibleVersion && hasUncommittedEdits()) {
+      throw new SQLException(
+          Text.format(
+              "the site has migrated to version %d, which does not admit this connection's"
+                  + " schemaVersion=%d; the transaction cannot commit, so save it with the new"
+                  + " application",
+              siteVersion, version));
+    }
+  }
+
+  private int findCompatibleVersion() throws SQLException {
+    return callSite(
+        () ->
+            site.getDatabase()
+                .queryReplica(replica -> replica.getSchema().findCompatibleVersion(version)));
+  }
+
+  private boolean hasUncommittedEdits() throws SQLException {
+    return Long.parseLong(connection.queryTexts(SELECT_SEQUENCE_SQL).get(0))
+        > Long.parseLong(callSite(() -> site.queryTexts(SELECT_SEQUENCE_SQL)).get(0));
+  }
+
   private boolean isReplaced() throws SQLException {
     return isSet() && isOtherVersion(connection.queryTexts(SELECT_VERSION_SQL));
   }
 
-  /** Ignores a site without a pin, and one whose schema no longer admits this application. */
+  /** Ignores a site without a pin, and one on which {@link #checkCommit} refuses edits. */
   private boolean isOtherVersion(List<String> storedVersions) throws SQLException {
     int storedVersion = storedVersions.isEmpty() ? 0 : Integer.parseInt(storedVersions.get(0));
     return storedVersion != 0

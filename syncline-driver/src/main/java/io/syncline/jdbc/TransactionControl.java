@@ -350,6 +350,9 @@ final class TransactionControl {
     } else {
       if (isCommit(sql)) {
         triggerGuard.checkCommit();
+        if (isInTransaction() && !isReadOnly) {
+          applicationVersion.checkCommit();
+        }
       }
       locks.checkCommit();
       if (isCommit(sql) && !isImmediate && isInTransaction()) {
@@ -406,6 +409,7 @@ final class TransactionControl {
         result = statement.call();
       } catch (SQLException e) {
         if (e.getErrorCode() == Codes.SQLITE_CONSTRAINT) {
+          applicationVersion.checkCommit();
           locks.checkCommit();
           tryStatement(commitStatement);
           locks.confirmCommit();
@@ -413,6 +417,7 @@ final class TransactionControl {
         throw e;
       }
       triggerGuard.checkCommit();
+      applicationVersion.checkCommit();
       locks.checkCommit();
       try {
         database._exec("COMMIT");

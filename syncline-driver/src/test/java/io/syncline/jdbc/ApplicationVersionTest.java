@@ -120,6 +120,33 @@ class ApplicationVersionTest extends FleetTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s",
+        "BEGIN; %s; COMMIT",
+        "BEGIN DEFERRED; %s; COMMIT",
+        "SAVEPOINT edit; %s; RELEASE edit",
+        "INSERT OR FAIL INTO work_order(id, title) VALUES (7, 7), (0, 0)"
+      })
+  void refusesEditsAfterSiteHasPassedVersion(String template) throws SQLException {
+    try (Connection connection = openConnection(2);
+        Replica replica = openReplica()) {
+      replica.getSchema().clearPin();
+      fleet.publishMigration("UPDATE work_order SET hours = hours * 60");
+      long editCount = replica.getStatus().pendingEditCount();
+
+      executeSql(connection, "BEGIN; CREATE TABLE local_draft(text); COMMIT");
+      assertThatThrownBy(() -> executeSql(connection, template.replace("%s", OLD_REPLACE)))
+          .hasMessageContaining("schemaVersion=2");
+
+      assertThat(replica.getStatus().pendingEditCount()).isEqualTo(editCount);
+    }
+    try (Connection connection = openConnection(3)) {
+      assertThat(queryColumn(connection, SELECT_NOTES)).containsExactly("a", "a", "a");
+    }
+  }
+
   /** Runs {@code sql} in a random kind of transaction, and sometimes beside an open query. */
   private static void runWrite(Connection connection, String sql, Random random)
       throws SQLException {

@@ -103,6 +103,26 @@ class ConflictTest {
     assertThat(listConflicts(ana)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN UPDATE job SET note = date('now', '+30 days')",
+        "BEGIN UPDATE job SET note = date('now', 'start of month')",
+        "BEGIN UPDATE job SET note = CURRENT_DATE WHERE state = 'done'",
+        "WHEN new.state = 'done' BEGIN UPDATE job SET note = CURRENT_DATE",
+        "WHEN new.state NOT NULL BEGIN UPDATE job SET note = CURRENT_DATE"
+      })
+  void listsValueOfColumnThatTriggerSetsToTimeOfEvent(String triggerSql) {
+    fleet.publishMigration(
+        "CREATE TRIGGER date_job AFTER UPDATE OF state ON job " + triggerSql + "; END");
+    List.of(office, ana, ben).forEach(fleet::applyMigrations);
+    runConcurrently(
+        "UPDATE job SET note = 'first' WHERE id = 1",
+        "UPDATE job SET note = 'second' WHERE id = 1");
+
+    assertThat(listConflicts(ana)).singleElement().asString().contains("'first'");
+  }
+
   @Test
   void listsUpdatesBeforeAndAfterConcurrentDelete() {
     runConcurrently(

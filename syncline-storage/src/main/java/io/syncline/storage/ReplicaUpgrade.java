@@ -131,6 +131,7 @@ final class ReplicaUpgrade {
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {
       schema.reinstallCapture();
+      new Conflicts(database).updateNames(schema.getCatalog());
     }
     ActionlessTriggers.recordTriggers(database);
     new MaskedWrites(database).recordRowClocks(schema, new ShadowFiles(schema)::getFile);

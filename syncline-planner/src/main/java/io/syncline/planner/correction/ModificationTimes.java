@@ -13,13 +13,12 @@ import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
 import io.syncline.core.sql.UpdateStatement;
 import io.syncline.storage.batch.LateEditQueue.Row;
+import io.syncline.storage.conflict.TimeTriggerRules;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.sqlite.FixedTimeFunctions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The columns that an UPDATE trigger sets to the current time whenever a row changes, such as
@@ -54,14 +53,13 @@ final class ModificationTimes {
     cursor.readUntil("WHEN", "BEGIN");
     List<Token> condition = cursor.readUntil("BEGIN");
     firingTokens.addAll(condition);
-    if (!listRowColumns(condition, "old").equals(listRowColumns(condition, "new"))
-        || comparesWithLiteral(condition)) {
+    if (TimeTriggerRules.selectsEvent(condition)) {
       return;
     }
     while (cursor.skipIfAt("BEGIN") || cursor.skipIfAt(";")) {
       UpdateStatement.parse(
               SqlStatement.parse(SqlText.getSource(trigger.sql(), cursor.readUntil(";"))))
-          .filter(update -> !comparesWithLiteral(update.condition()))
+          .filter(update -> !TimeTriggerRules.comparesWithLiteral(update.condition()))
           .ifPresent(
               update ->
                   catalog
@@ -96,26 +94,6 @@ final class ModificationTimes {
                         token ->
                             token.isIdentifier() && isSameName(token.getName(), column.name())))
         .toList();
-  }
-
-  private static Set<String> listRowColumns(List<Token> tokens, String rowName) {
-    return IntStream.range(2, tokens.size())
-        .filter(
-            index ->
-                tokens.get(index - 1).matches(".")
-                    && isSameName(tokens.get(index - 2).getName(), rowName))
-        .mapToObj(index -> foldCase(tokens.get(index).getName()))
-        .collect(Collectors.toSet());
-  }
-
-  /** Under a condition such as {@code new.state = 'done'}, the time is that of a business event. */
-  private static boolean comparesWithLiteral(List<Token> tokens) {
-    return IntStream.range(1, tokens.size())
-        .anyMatch(
-            index ->
-                (tokens.get(index).type() == Token.Type.STRING
-                        || tokens.get(index).type() == Token.Type.NUMBER)
-                    && !tokens.get(index - 1).matches(","));
   }
 
   /** Returns whether a trigger sets {@code columnId} in an edit that writes {@code writtenIds}. */

@@ -11,7 +11,9 @@ import io.syncline.storage.inspect.Violation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -19,18 +21,33 @@ import java.util.stream.IntStream;
  * that no rename or transform changes the result. Acknowledgements store its hash.
  */
 public final class ConstraintIds {
+  private final Database database;
   private final Violations violations;
   private final Catalog catalog;
   private final Map<Integer, List<Violations.Query>> queriesByTableId = new HashMap<>();
   private final Map<Violations.Query, String> idsByQuery = new HashMap<>();
+  private final Map<Violations.Query, Set<Integer>> inputIdsByQuery = new HashMap<>();
 
   public ConstraintIds(Database database, Catalog catalog) {
+    this.database = database;
     this.catalog = catalog;
     violations = new Violations(database, catalog);
   }
 
   /** Returns the id of the constraint of {@code table} that {@code violation} breaks. */
   public String getConstraintId(Table table, Violation violation) {
+    return idsByQuery.computeIfAbsent(findQuery(table, violation), query -> formatId(table, query));
+  }
+
+  /**
+   * Returns the ids of the columns whose writes, also on earlier versions, that constraint reads.
+   */
+  public Set<Integer> getInputColumnIds(Table table, Violation violation) {
+    return inputIdsByQuery.computeIfAbsent(
+        findQuery(table, violation), query -> findInputColumnIds(table, query));
+  }
+
+  private Violations.Query findQuery(Table table, Violation violation) {
     return queriesByTableId
         .computeIfAbsent(table.getId(), id -> violations.createTableQueries(table))
         .stream()
@@ -39,8 +56,23 @@ public final class ConstraintIds {
                 query.kind() == violation.kind()
                     && query.constraint().equals(violation.constraint()))
         .findFirst()
-        .map(found -> idsByQuery.computeIfAbsent(found, query -> formatId(table, query)))
         .orElseThrow();
+  }
+
+  private Set<Integer> findInputColumnIds(Table table, Violations.Query query) {
+    Set<String> names =
+        CapturedTable.load(database, table)
+            .definition()
+            .findInputColumns(Tokenizer.tokenize(query.inputSql()));
+    return table.getLiveColumns().stream()
+        .filter(column -> names.contains(SqlText.foldCase(column.name())))
+        .flatMap(
+            column ->
+                IntStream.rangeClosed(1, column.id())
+                    .filter(
+                        id -> id == column.id() || table.getLineage().dependsOn(column.id(), id))
+                    .boxed())
+        .collect(Collectors.toSet());
   }
 
   private String formatId(Table table, Violations.Query query) {

@@ -45,6 +45,7 @@ public final class Violations {
    * @param rowClauses like {@code clauses}, but fast for a single row; empty if only a scan can
    *     test one
    * @param parentTableName empty unless the constraint is a foreign key
+   * @param inputSql a list of the expressions on the row that decide whether it is a violation
    */
   record Query(
       Kind kind,
@@ -55,7 +56,8 @@ public final class Violations {
       String clauses,
       String guardedClauses,
       String rowClauses,
-      String parentTableName) {
+      String parentTableName,
+      String inputSql) {
     Query(
         Kind kind,
         CapturedTable table,
@@ -63,7 +65,8 @@ public final class Violations {
         List<String> values,
         String clauses,
         String guardedClauses,
-        String rowClauses) {
+        String rowClauses,
+        String inputSql) {
       this(
           kind,
           table.table().getName(),
@@ -73,7 +76,8 @@ public final class Violations {
           clauses,
           guardedClauses,
           rowClauses,
-          "");
+          "",
+          inputSql);
     }
   }
 
@@ -379,7 +383,8 @@ public final class Violations {
         index.getTerms("t"),
         clauses,
         clauses,
-        index.formatRowDuplicateClauses());
+        index.formatRowDuplicateClauses(),
+        String.join(",", index.getTerms("t")) + "," + index.getPredicate("t"));
   }
 
   private List<ForeignKeyColumn> readForeignKeyColumns(String tableName) {
@@ -436,7 +441,8 @@ public final class Violations {
         clauses,
         clauses,
         clauses,
-        parentTable);
+        parentTable,
+        String.join(",", values));
   }
 
   private Collation findParentCollation(ForeignKeyColumn column) {
@@ -471,7 +477,8 @@ public final class Violations {
         values,
         prefix + condition,
         prefix + guardedCondition,
-        prefix + condition);
+        prefix + condition,
+        expression);
   }
 
   private static List<Value> readValues(Statement row, int startColumn, int endColumn) {

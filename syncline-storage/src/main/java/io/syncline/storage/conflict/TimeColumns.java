@@ -3,9 +3,11 @@ package io.syncline.storage.conflict;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
+import io.syncline.core.sql.SqlStatement;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.sql.Token;
 import io.syncline.core.sql.TokenCursor;
+import io.syncline.core.sql.UpdateStatement;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.schema.SchemaObject;
 import io.syncline.storage.sqlite.Metadata;
@@ -15,8 +17,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The columns, such as {@code updated_at}, that a trigger sets to the current time. A lost value of
- * one is nobody's work.
+ * The columns, such as {@code updated_at}, that a trigger sets to the current time whenever a row
+ * changes. A lost value of one is nobody's work.
  */
 final class TimeColumns {
   /** Tests a row with the alias {@code entry}. */
@@ -26,6 +28,10 @@ final class TimeColumns {
   private static final Pattern CURRENT_TIME =
       Pattern.compile(
           "(?i)current_(time|date)|['\"]now['\"]|(time|date|unixepoch|julianday)\\(('subsec')?\\)|strftime\\('[^']*'\\)");
+
+  /** A modifier such as {@code '+30 days'} or {@code 'start of month'} gives another time. */
+  private static final Pattern OFFSET_MODIFIER =
+      Pattern.compile("(?i)'([+-]?\\d|start of|weekday).*");
 
   private TimeColumns() {}
 
@@ -60,17 +66,22 @@ final class TimeColumns {
   }
 
   private static List<String> listTimeColumnNames(SchemaObject trigger, Table table) {
+    TokenCursor cursor = trigger.parseSql().skipObjectName();
+    cursor.readUntil("WHEN", "BEGIN");
+    if (TimeTriggerRules.selectsEvent(cursor.readUntil("BEGIN"))) {
+      return List.of();
+    }
     List<String> names = new ArrayList<>();
-    for (TokenCursor cursor = trigger.parseSql().skipObjectName(); cursor.hasNext(); ) {
-      if (SqlText.isSameName(cursor.readToken().getName(), table.getName())
-          && cursor.skipIfAt("SET")) {
-        do {
-          List<Token> assignment = cursor.readUntil(",", "FROM", "WHERE", ";");
-          if (isCurrentTime(assignment.subList(1, assignment.size()), table)) {
-            names.add(SqlText.foldCase(assignment.get(0).getName()));
-          }
-        } while (cursor.skipIfAt(","));
-      }
+    while (cursor.skipIfAt("BEGIN") || cursor.skipIfAt(";")) {
+      UpdateStatement.parse(
+              SqlStatement.parse(SqlText.getSource(trigger.sql(), cursor.readUntil(";"))))
+          .filter(update -> SqlText.isSameName(update.tableName(), table.getName()))
+          .filter(update -> !TimeTriggerRules.comparesWithLiteral(update.condition()))
+          .ifPresent(
+              update ->
+                  update.assignments().entrySet().stream()
+                      .filter(assignment -> isCurrentTime(assignment.getValue(), table))
+                      .forEach(assignment -> names.add(assignment.getKey())));
     }
     return names;
   }
@@ -82,7 +93,8 @@ final class TimeColumns {
         && expression.stream()
             .noneMatch(
                 token ->
-                    token.matchesAny(".", "FROM")
+                    token.matchesAny(".", "FROM", "CASE", "IIF")
+                        || OFFSET_MODIFIER.matcher(token.text()).matches()
                         || table.getLiveColumns().stream()
                             .anyMatch(
                                 column -> SqlText.isSameName(column.name(), token.getName())));

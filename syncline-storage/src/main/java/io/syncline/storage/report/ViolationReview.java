@@ -31,7 +31,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -262,7 +261,7 @@ public final class ViolationReview {
           createEntry(
               table,
               violation,
-              constraintIds.getConstraintId(table, violation),
+              constraintIds,
               cursorsByTableId.computeIfAbsent(
                   table.getId(), id -> new RowClocks(database).openCursor(table))));
     }
@@ -303,9 +302,10 @@ public final class ViolationReview {
   }
 
   private static Entry createEntry(
-      Table table, Violation violation, String constraintId, RowClocks.Cursor clocks) {
+      Table table, Violation violation, ConstraintIds constraintIds, RowClocks.Cursor clocks) {
     RowKey key = RowKey.of(table, violation.key());
     RowState clock = clocks.findClock(key);
+    Set<Integer> inputIds = constraintIds.getInputColumnIds(table, violation);
 
     Timestamp time =
         clock == null
@@ -313,11 +313,7 @@ public final class ViolationReview {
             : Stream.concat(
                     Stream.ofNullable(clock.insertTime()),
                     clock.cells().stream()
-                        .filter(
-                            cell ->
-                                namesColumn(
-                                    violation.constraint(),
-                                    table.getColumn(cell.columnId()).name()))
+                        .filter(cell -> inputIds.contains(cell.columnId()))
                         .map(Cell::timestamp))
                 .filter(writeTime -> writeTime.clock() > 0)
                 .max(Comparator.naturalOrder())
@@ -325,14 +321,7 @@ public final class ViolationReview {
     return new Entry(
         violation,
         new ViolationId(table.getId(), key, 0, time == null ? 0 : time.clock())
-            .withConstraint(constraintId),
+            .withConstraint(constraintIds.getConstraintId(table, violation)),
         time);
-  }
-
-  /** {@code constraint} is a description with unquoted names, not SQL. */
-  private static boolean namesColumn(String constraint, String columnName) {
-    return Pattern.compile("(?i)(?<!\\w)" + Pattern.quote(columnName) + "(?!\\w)")
-        .matcher(constraint)
-        .find();
   }
 }
