@@ -6,6 +6,7 @@ import sqlite3
 import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 from fleet import HEADQUARTERS, Fleet, SetupError, check_equal, check_true, wait_until
 
@@ -42,6 +43,24 @@ def wait_for_corrections(fleet: Fleet, site: str) -> None:
         return has_merged and fleet.query_rows(HEADQUARTERS, UNCORRECTED_COUNT_QUERY) == [(0,)]
 
     wait_until(has_corrected, f"headquarters corrects the edits of {site}", 600)
+
+
+def get_shadow_file(fleet: Fleet, version: int) -> Path:
+    (shadow_file,) = (fleet.root / HEADQUARTERS / "shadow").glob(f"V{version}-*.db")
+    return shadow_file
+
+
+def corrupt_shadow_table(fleet: Fleet, version: int, table_name: str) -> None:
+    """Overwrite the first byte of the root page of `table_name` in the shadow replica of `version`."""
+    shadow_file = get_shadow_file(fleet, version)
+    with contextlib.closing(sqlite3.connect(f"file:{shadow_file}?immutable=1", uri=True)) as connection:
+        (page_size,) = connection.execute("PRAGMA page_size").fetchone()
+        (page_number,) = connection.execute(
+            "SELECT rootpage FROM sqlite_schema WHERE name = ?", [table_name]
+        ).fetchone()
+    with open(shadow_file, "r+b") as database_file:
+        database_file.seek((page_number - 1) * page_size)
+        database_file.write(b"\xff")
 
 
 def write_migration(fleet: Fleet, sql: str) -> None:

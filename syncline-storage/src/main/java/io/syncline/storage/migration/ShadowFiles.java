@@ -6,6 +6,7 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.MissedEditStore;
@@ -155,15 +156,19 @@ public final class ShadowFiles {
    * Returns false if the file is intact or unreadable. SQLite reports a failed read as corruption.
    */
   public boolean isDamaged(Migration migration) {
-    try (InputStream input = Files.newInputStream(getFile(migration))) {
+    return isDamaged(getFile(migration));
+  }
+
+  /** Like {@link #isDamaged(Migration)}, for a shadow or its copy in {@code file}. */
+  public static boolean isDamaged(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
       input.transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
       return false;
     }
-    try (Database shadow = Database.openReadOnly(getFile(migration))) {
-      shadow.executeScript("PRAGMA ignore_check_constraints = ON");
+    try (Database shadow = Database.openReadOnly(file)) {
       return shadow.queryLong("SELECT 1 FROM sqlite_schema") == 0
-          || shadow.queryLong("SELECT quick_check != 'ok' FROM pragma_quick_check(1)") != 0;
+          || CorruptReplica.findDefect(file).isPresent();
     } catch (StorageException e) {
       return e.isCorrupt();
     }

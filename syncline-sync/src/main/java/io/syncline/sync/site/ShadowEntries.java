@@ -1,5 +1,8 @@
 package io.syncline.sync.site;
 
+import io.syncline.core.SynclineException;
+import io.syncline.core.util.Text;
+import io.syncline.storage.migration.ShadowFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.snapshot.TransferProgress;
 import java.io.IOException;
@@ -30,6 +33,12 @@ final class ShadowEntries {
         Files.copy(input, copy); // A correction can replace the file meanwhile.
       } catch (NoSuchFileException e) {
         continue; // The shadow has just expired.
+      }
+      if (ShadowFiles.isDamaged(copy)) {
+        throw new SynclineException(
+            Text.format(
+                "no backup was written, because %s is corrupt; 'syncline restore' replaces it from a backup that has it. Without one, delete it: late edits of that migration are then listed instead of corrected",
+                file));
       }
       writer.addFile(name, copy);
       Files.delete(copy);
