@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.syncline.core.util.Text;
 import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
+import io.syncline.core.batch.Batch;
+import io.syncline.storage.collection.Collector;
+import io.syncline.storage.collection.HistoryQuery;
+import io.syncline.storage.collection.HistoryRestoration;
 import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.merge.WriterMode;
 import java.nio.file.Path;
@@ -265,6 +269,95 @@ class UncorrectedEditHistoryTest {
       fleet.pullBatches(laptop, batch -> true);
 
       assertThat(queryTexts(laptop, "SELECT code FROM job")).contains("K", "M");
+    }
+  }
+
+  /** The first edit needs the third, whose confirmation follows a correction that lacks clocks. */
+  @Test
+  void restoredBatchDoesNotHideCorrectionThatAwaitsHistory(@TempDir Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica headquarters = fleet.getHeadquarters();
+      Replica author = fleet.getReplicas().get(1);
+      Replica reader = fleet.getReplicas().get(2);
+      fleet.publishMigration("UPDATE job SET note = upper(note)");
+      fleet.publishMigration(File.LOOKUP.sql);
+      fleet.migrateSite(reader);
+      fleet.advanceTime(Duration.ofDays(12));
+      new Collector(reader.getDatabase(), reader.getSchema(), reader.getOutbox(), fleet)
+          .advanceIfDue(fleet.getEpochMillis(), Duration.ofDays(10).toMillis(), true);
+      fleet.editRows(author, "UPDATE job SET customer_id = 2 WHERE code = 'J2'");
+      correctEdits(fleet, author);
+      fleet.editRows(author, "UPDATE job SET state = 'done' WHERE code = 'J2'");
+      fleet.editRows(author, "UPDATE job SET note = 'third' WHERE code = 'J2'");
+      fleet.pushBatches(author);
+      fleet.pullBatches(headquarters, batch -> true);
+      fleet.pullBatches(reader, batch -> true);
+      restoreClocks(reader, headquarters);
+
+      correctEdits(fleet, author);
+      fleet.pullBatches(reader, batch -> true);
+      restoreClocks(reader, headquarters);
+      fleet.pullBatches(reader, batch -> true);
+
+      assertThat(reader.getQuarantine().listGroups()).isEmpty();
+      assertThat(reader.computeDigest()).isEqualTo(headquarters.computeDigest());
+    }
+  }
+
+  /** The restored chain ends before the edit that the second file has seen. */
+  @Test
+  void correctionOfRestoredHeadquartersIsLateForNextFile(@TempDir Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      Path backup = fleet.backUpHeadquarters();
+      fleet.editRows(fleet.getHeadquarters(), "INSERT INTO memo VALUES (1)");
+      fleet.exchangeBatches();
+      fleet.restoreHeadquarters(backup);
+      fleet.exchangeBatches();
+      fleet.publishMigration(
+          "CREATE TABLE note(code TEXT PRIMARY KEY, body TEXT, color TEXT);"
+              + "INSERT INTO note(code, body) SELECT code, note FROM job; ALTER TABLE job DROP note");
+      fleet.publishMigration(
+          "CREATE TABLE remark(code TEXT PRIMARY KEY, body TEXT);"
+              + "INSERT INTO remark SELECT code, body FROM note; ALTER TABLE note DROP body");
+      fleet.editRows(laptop, "UPDATE job SET note = 'late' WHERE code = 'J2'");
+      fleet.migrateSite(laptop);
+      fleet.pushBatches(laptop);
+      fleet.pullBatches(fleet.getHeadquarters(), batch -> true);
+      List<String> noteQueries =
+          List.of("SELECT note FROM job", "SELECT body FROM note", "SELECT body FROM remark");
+      fleet.correctLateEdits(() -> {});
+      fleet.pushBatches(fleet.getHeadquarters());
+      List<Batch> carriers =
+          fleet.getHeadquarters().getSealedBatches().listBatches(0, Integer.MAX_VALUE);
+
+      fleet.setStateListener(
+          site ->
+              assertThat(queryTexts(site, noteQueries.get(site.getSchema().getVersion() - 1)))
+                  .contains("late"));
+      for (Batch carrier : carriers) {
+        laptop.mergeBatches(List.of(carrier), Map.of());
+        fleet.migrateSite(laptop);
+      }
+
+      assertThat(laptop.getSchema().getVersion()).isEqualTo(3);
+      fleet.setStateListener(site -> {});
+      fleet.syncAll();
+    }
+  }
+
+  private static void restoreClocks(Replica site, Replica source) {
+    HistoryRestoration restoration =
+        new HistoryRestoration(site.getDatabase(), site.getSchema(), site.getOutbox());
+    HistoryRestoration.Outcome outcome = HistoryRestoration.Outcome.INCOMPLETE;
+    while (restoration.isNeeded() && outcome == HistoryRestoration.Outcome.INCOMPLETE) {
+      outcome =
+          restoration.acceptReply(
+              HistoryQuery.answerQuery(
+                  restoration.createQuery(),
+                  source.getDatabase(),
+                  source.getSchema(),
+                  source.getOutbox()));
     }
   }
 

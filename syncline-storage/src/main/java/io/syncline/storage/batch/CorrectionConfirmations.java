@@ -126,7 +126,7 @@ public final class CorrectionConfirmations {
     }
   }
 
-  private boolean isRecorded(int siteId) {
+  boolean isRecorded(int siteId) {
     return isCorrection(siteId)
         && FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_5);
   }

@@ -477,19 +477,21 @@ public final class QuarantinedBatchStore {
 
   /**
    * Call after a replay. The first replayable batch then lacks row clocks, unless it awaits a row
-   * or a sibling.
+   * or a sibling, or has its clocks restored and needs a further batch.
    */
   public boolean hasBatchAwaitingHistory(int schemaVersion) {
-    boolean awaitsRow =
+    boolean needsAllBatches =
         database.queryLong(
-                "SELECT 1 FROM _syncline_held WHERE awaited_row NOT NULL AND is_blocked > ?",
-                AwaitedWrites.AWAITS_BATCH)
-            != 0;
+                    "SELECT EXISTS (SELECT 1 FROM _syncline_held WHERE awaited_row NOT NULL AND is_blocked > ?)"
+                        + " OR EXISTS (SELECT 1 FROM _syncline_held WHERE history_state)",
+                    AwaitedWrites.AWAITS_BATCH)
+                != 0
+            || new PartitionStore(database).isPartitioned();
     return database.queryLong(
             formatChainQuery("1") + " WHERE " + AWAITS_HISTORY_SQL + " LIMIT 1",
             schemaVersion,
             database.readSchemaCookie(),
-            awaitsRow || new PartitionStore(database).isPartitioned() ? Integer.MAX_VALUE : 1)
+            needsAllBatches ? Integer.MAX_VALUE : 1)
         != 0;
   }
 

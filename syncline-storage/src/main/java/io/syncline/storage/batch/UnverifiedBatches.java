@@ -5,6 +5,7 @@ import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
 import io.syncline.core.batch.ChainHead;
 import io.syncline.core.batch.Envelope;
+import io.syncline.core.batch.SegmentLink;
 import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
@@ -175,12 +176,7 @@ public final class UnverifiedBatches {
             Math.min(
                 envelope.batch().header().schemaVersion(), sender.schema().getLatestVersion()));
     Migration migration = sender.schema().findMigration(version).orElseThrow();
-    Batch carrier =
-        envelope.encode(
-            sender.siteId(),
-            sealed.getChainHead(),
-            migration.getVersion(),
-            migration.getHash().high());
+    Batch carrier = encodeCarrier(envelope, sender.siteId(), sealed.getChainHead(), migration);
     // A failure rolls the caller's transaction back.
     Batch linked =
         sealed.appendCarrier(
@@ -190,6 +186,31 @@ public final class UnverifiedBatches {
             sender.clock().getEpochMillis());
     BatchValidator.validateBatch(linked, migration.getCatalog());
     return linked;
+  }
+
+  /**
+   * A correction is late for a later migration by the clock of its envelope. That clock must
+   * therefore exceed those of all applied batches of headquarters, which {@code head} does not
+   * after a restore.
+   */
+  private Batch encodeCarrier(Envelope envelope, int siteId, ChainHead head, Migration migration) {
+    AppliedBatches applied = new AppliedBatches(database);
+    long appliedClock = applied.getMaxClock(siteId);
+    long schemaHash = migration.getHash().high();
+    if (appliedClock <= head.maxClock()
+        || !new CorrectionConfirmations(database).isRecorded(envelope.batch().header().siteId())) {
+      return envelope.encode(siteId, head, migration.getVersion(), schemaHash);
+    }
+    Batch carrier =
+        envelope.encode(
+            siteId,
+            new ChainHead(head.sequence(), head.hash(), appliedClock),
+            migration.getVersion(),
+            schemaHash);
+    // Like a batch of edits, it applies after the branch whose clock it passes.
+    ChainHead predecessor = head.withForkClock(applied.findForkClock(siteId));
+    return carrier.withHeader(
+        carrier.header().withPredecessor(predecessor, SegmentLink.DETACHED, schemaHash));
   }
 
   /** Returns false if {@code batch} is listed already. */
