@@ -95,9 +95,13 @@ public final class CorrectionConfirmations {
         noticeClock);
   }
 
-  /** Call after {@code released}, which {@code carrier} releases, has been held. */
+  /**
+   * Call after {@code released}, which {@code carrier} releases, has been held. A depot of an
+   * earlier release can deliver {@code carrier} before the site knows the feature level.
+   */
   void recordRelease(Batch released, Batch carrier) {
-    if (isRecorded(released.header().siteId())) {
+    int siteId = released.header().siteId();
+    if (isRecorded(siteId) || (isCorrection(siteId) && carrier.header().needsLevel5())) {
       database.execute(
           "INSERT OR IGNORE INTO _syncline_correction VALUES (?, ?)",
           released.hash(),

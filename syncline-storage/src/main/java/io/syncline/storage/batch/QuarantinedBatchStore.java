@@ -206,7 +206,8 @@ public final class QuarantinedBatchStore {
         computeMinClock(batch));
     new Metadata(database).addToCounter("held_edit_count", header.editCount());
     if (batch.isEnvelope()
-        && FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_4)) {
+        && (header.needsLevel5()
+            || FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_4))) {
       holdReleasedBatch(batch);
     }
     if (CorrectionConfirmations.isConfirmation(batch)) {
