@@ -2,10 +2,11 @@ package io.syncline.planner.correction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.core.util.Text;
 import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
-import io.syncline.core.batch.Batch;
+import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
@@ -47,6 +48,18 @@ class UncorrectedEditHistoryTest {
       CREATE TABLE memo(id INTEGER PRIMARY KEY);
       INSERT INTO customer VALUES (1, 'north');
       INSERT INTO job VALUES ('J2', 1, 'new', ''), ('J3', 1, 'new', ''), ('J4', 1, 'new', ''), ('J5', 1, 'new', '')""";
+
+  private static final String MOVE_NOTE_SQL =
+      """
+      CREATE TABLE note(code TEXT PRIMARY KEY, body TEXT, color TEXT);
+      INSERT INTO note(code, body) SELECT code, note FROM job;
+      ALTER TABLE job DROP note""";
+
+  private static final String MOVE_BODY_SQL =
+      """
+      CREATE TABLE remark(code TEXT PRIMARY KEY, body TEXT);
+      INSERT INTO remark SELECT code, body FROM note;
+      ALTER TABLE note DROP body""";
 
   /** The files apply in any order. {@code %1$s} has the columns of {@code job} but its key. */
   private enum File {
@@ -283,8 +296,7 @@ class UncorrectedEditHistoryTest {
       fleet.publishMigration(File.LOOKUP.sql);
       fleet.migrateSite(reader);
       fleet.advanceTime(Duration.ofDays(12));
-      new Collector(reader.getDatabase(), reader.getSchema(), reader.getOutbox(), fleet)
-          .advanceIfDue(fleet.getEpochMillis(), Duration.ofDays(10).toMillis(), true);
+      collectClocks(fleet, reader);
       fleet.editRows(author, "UPDATE job SET customer_id = 2 WHERE code = 'J2'");
       correctEdits(fleet, author);
       fleet.editRows(author, "UPDATE job SET state = 'done' WHERE code = 'J2'");
@@ -314,12 +326,8 @@ class UncorrectedEditHistoryTest {
       fleet.exchangeBatches();
       fleet.restoreHeadquarters(backup);
       fleet.exchangeBatches();
-      fleet.publishMigration(
-          "CREATE TABLE note(code TEXT PRIMARY KEY, body TEXT, color TEXT);"
-              + "INSERT INTO note(code, body) SELECT code, note FROM job; ALTER TABLE job DROP note");
-      fleet.publishMigration(
-          "CREATE TABLE remark(code TEXT PRIMARY KEY, body TEXT);"
-              + "INSERT INTO remark SELECT code, body FROM note; ALTER TABLE note DROP body");
+      fleet.publishMigration(MOVE_NOTE_SQL);
+      fleet.publishMigration(MOVE_BODY_SQL);
       fleet.editRows(laptop, "UPDATE job SET note = 'late' WHERE code = 'J2'");
       fleet.migrateSite(laptop);
       fleet.pushBatches(laptop);
@@ -344,6 +352,59 @@ class UncorrectedEditHistoryTest {
       fleet.setStateListener(site -> {});
       fleet.syncAll();
     }
+  }
+
+  /** With {@code isCollected}, the late batch needs collected clocks and its corrections do not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctionCommitsWithItsLateTransaction(boolean isCollected, @TempDir Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica headquarters = fleet.getHeadquarters();
+      Replica author = fleet.getReplicas().get(1);
+      Replica reader = fleet.getReplicas().get(2);
+      fleet.editRows(
+          author, "INSERT INTO job VALUES ('K', 1, 'new', 'late'); INSERT INTO memo VALUES (1)");
+      if (isCollected) {
+        fleet.advanceTime(Duration.ofDays(12));
+        fleet.editRows(headquarters, "INSERT INTO customer VALUES (2, 'south')");
+        fleet.pushBatches(headquarters);
+        fleet.pullBatches(reader, batch -> true);
+        collectClocks(fleet, reader);
+      }
+      fleet.publishMigration(MOVE_NOTE_SQL);
+      fleet.publishMigration(MOVE_BODY_SQL);
+      fleet.publishMigration(
+          "CREATE TABLE total(id INTEGER PRIMARY KEY, memo_count INT);"
+              + "INSERT INTO total SELECT 1, count(*) FROM memo");
+      fleet.migrateSite(reader);
+      correctEdits(fleet, author);
+      String countsQuery =
+          "SELECT (SELECT count(*) FROM job WHERE code = 'K') || (SELECT count(*) FROM note WHERE code = 'K')"
+              + " || (SELECT count(*) FROM remark WHERE code = 'K') || memo_count FROM total";
+      fleet.setStateListener(
+          site -> assertThat(queryTexts(site, countsQuery)).isSubsetOf("0000", "1111"));
+
+      List<Batch> carriers = headquarters.getSealedBatches().listBatches(0, Integer.MAX_VALUE);
+      for (Batch notice : carriers) {
+        if (CorrectionConfirmations.isConfirmation(notice)) {
+          fleet.pullBatches(
+              reader,
+              batch ->
+                  batch.header().siteId() == author.getSiteId()
+                      || batch.header().sequence() <= notice.header().sequence());
+          restoreClocks(reader, headquarters);
+        }
+      }
+      fleet.pullBatches(reader, batch -> true);
+
+      assertThat(reader.getQuarantine().listGroups()).isEmpty();
+      assertThat(queryTexts(reader, countsQuery)).containsExactly("1111");
+    }
+  }
+
+  private static void collectClocks(CorrectionFleet fleet, Replica site) {
+    new Collector(site.getDatabase(), site.getSchema(), site.getOutbox(), fleet)
+        .advanceIfDue(fleet.getEpochMillis(), Duration.ofDays(10).toMillis(), true);
   }
 
   private static void restoreClocks(Replica site, Replica source) {

@@ -156,6 +156,21 @@ public final class CorrectionConfirmations {
         clock);
   }
 
+  /**
+   * Returns, per site id, the clocks in the first notice of {@code version} after {@code
+   * carrierClock}. They cover the late edits of the run that sent that envelope.
+   */
+  Map<Integer, Long> getClocksOfNextNotice(int version, long carrierClock) {
+    Map<Integer, Long> clocks = new TreeMap<>();
+    database.forEachRow(
+        "SELECT site_id, clock FROM _syncline_confirmation WHERE version = ?1 AND notice_clock = ("
+            + "SELECT min(notice_clock) FROM _syncline_confirmation WHERE version = ?1 AND notice_clock > ?2)",
+        row -> clocks.put(row.getInt(0), row.getLong(1)),
+        version,
+        carrierClock);
+    return clocks;
+  }
+
   /** Returns, per site id, the last edit that the first run or a confirmation has covered. */
   public Map<Integer, Long> getCoveredClocks(Migration migration) {
     Map<Integer, Long> clocks = new TreeMap<>(migration.getResidualEffects().appliedClocks());

@@ -16,11 +16,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes another site's late batch apply no earlier than its confirmation and its correction. Use an
- * instance for one plan.
+ * Makes another site's late batch apply no earlier than its confirmation and its correction, and a
+ * correction no earlier than the held late batches of its run. Use an instance for one plan.
  *
  * <p>That is required for each confirmed migration that the site has applied. It is also required
  * for one that awaits only other sites' edits, since further ones would prolong that wait without
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class CorrectionDependencies {
   /** The upper half of an awaited hash that stands for a confirmation. The lower is the version. */
   private static final long AWAITED_HASH_PREFIX = -2;
+
+  /** The awaited hash of a correction's late batches. No migration has its version. */
+  static final Hash LATE_BATCHES_HASH = new Hash(AWAITED_HASH_PREFIX, 0);
 
   private final Database database;
   private final SchemaHistory history;
@@ -65,7 +69,7 @@ public final class CorrectionDependencies {
 
   public List<Dependency> listDependencies(Batch batch) {
     BatchHeader header = batch.header();
-    if (header.schemaVersion() >= maxVersion || header.siteId() == siteId || batch.isEnvelope()) {
+    if (header.schemaVersion() > maxVersion || header.siteId() == siteId || batch.isEnvelope()) {
       return List.of();
     }
     List<Dependency> dependencies = new ArrayList<>();
@@ -73,7 +77,60 @@ public final class CorrectionDependencies {
       findConfirmedMigration(version)
           .ifPresent(migration -> addDependencies(batch, migration, dependencies));
     }
+    if (CorrectionConfirmations.isCorrection(header.siteId())) {
+      findConfirmedMigration(header.schemaVersion())
+          .ifPresent(migration -> addLateBatches(batch, migration, dependencies));
+    }
     return dependencies;
+  }
+
+  /**
+   * Those batches also depend on {@code correction}, so each replay examines this wait. Two stored
+   * waits for each other's hash would never end.
+   */
+  private void addLateBatches(
+      Batch correction, Migration migration, List<Dependency> dependencies) {
+    long carrierClock = confirmations.getCarrierClock(correction);
+    if (carrierClock != 0) {
+      confirmations
+          .getClocksOfNextNotice(migration.getVersion(), carrierClock)
+          .forEach(
+              (authorId, clock) ->
+                  listLastLateBatches(migration, authorId, clock)
+                      .forEach(
+                          hash ->
+                              dependencies.add(
+                                  new Dependency(
+                                      Kind.CONFIRMATION, LATE_BATCHES_HASH, List.of(hash), null))));
+    }
+  }
+
+  /**
+   * Returns, of each chain, the last held batch that is late for {@code migration} and counts as an
+   * edit of {@code authorId} up to {@code maxClock}.
+   */
+  private List<Hash> listLastLateBatches(Migration migration, int authorId, long maxClock) {
+    ResidualEffects effects = migration.getResidualEffects();
+    Map<Integer, Hash> hashesBySiteId = new TreeMap<>();
+    QuarantinedBatchStore held = new QuarantinedBatchStore(database);
+    database.forEachRow(
+        """
+        SELECT site_id, hash FROM _syncline_held LEFT JOIN _syncline_correction USING (hash)
+        WHERE schema_version < ?1 AND edit_count > 0 AND iif(carrier_clock IS NULL, site_id, ?2) = ?3
+          AND coalesce(carrier_clock, max_clock) BETWEEN ?4 AND ?5
+        ORDER BY coalesce(carrier_clock, max_clock) DESC""",
+        row -> {
+          if (!hashesBySiteId.containsKey(row.getInt(0))
+              && effects.usesTableOf(held.findBatch(row.getHash(1)).orElseThrow())) {
+            hashesBySiteId.put(row.getInt(0), row.getHash(1));
+          }
+        },
+        migration.getVersion(),
+        Migration.AUTHOR_SITE_ID,
+        authorId,
+        effects.appliedClocks().getOrDefault(authorId, 0L) + 1,
+        maxClock);
+    return List.copyOf(hashesBySiteId.values());
   }
 
   private void addDependencies(Batch batch, Migration migration, List<Dependency> dependencies) {

@@ -24,7 +24,7 @@ public record Dependency(
     ROW,
     /** A write that hides a collected timestamp to which the batch may lose. */
     HIDING_WRITE,
-    /** The confirmation of a late batch, which has not arrived. */
+    /** The confirmation of a late batch, which has not arrived, or a late batch of a correction. */
     CONFIRMATION
   }
 

@@ -478,13 +478,14 @@ public final class QuarantinedBatchStore {
 
   /**
    * Call after a replay. The first replayable batch then lacks row clocks, unless it awaits a row
-   * or a sibling, or has its clocks restored and needs a further batch.
+   * or a sibling, or needs a further batch as a correction or with restored clocks.
    */
   public boolean hasBatchAwaitingHistory(int schemaVersion) {
     boolean needsAllBatches =
         database.queryLong(
                     "SELECT EXISTS (SELECT 1 FROM _syncline_held WHERE awaited_row NOT NULL AND is_blocked > ?)"
-                        + " OR EXISTS (SELECT 1 FROM _syncline_held WHERE history_state)",
+                        + " OR EXISTS (SELECT 1 FROM _syncline_held WHERE history_state)"
+                        + " OR EXISTS (SELECT 1 FROM _syncline_correction)",
                     AwaitedWrites.AWAITS_BATCH)
                 != 0
             || new PartitionStore(database).isPartitioned();
@@ -657,7 +658,10 @@ public final class QuarantinedBatchStore {
     return formatChainQuery(columns, "TRUE");
   }
 
-  /** Follows only the batches that satisfy {@code conditionSql}. */
+  /**
+   * Follows only the batches that satisfy {@code conditionSql}. A correction that awaits its late
+   * batches counts, because their restoration can need its writes.
+   */
   private static String formatChainQuery(String columns, String conditionSql) {
     return Text.format(
         """
@@ -665,6 +669,7 @@ public final class QuarantinedBatchStore {
           SELECT rowid, hash, site_id, max_clock FROM _syncline_held WHERE NOT is_blocked AND %1$s AND %3$s
           UNION SELECT rowid, hash, site_id, max_clock FROM _syncline_held
             WHERE awaited_row NOT NULL AND is_blocked > %2$d AND %1$s AND %3$s
+          UNION SELECT rowid, hash, site_id, max_clock FROM _syncline_held WHERE predecessor = x'%6$s' AND %1$s AND %3$s
           UNION SELECT _syncline_held.rowid, hash, site_id, max_clock FROM chain CROSS JOIN _syncline_held
             ON predecessor IN (head, unhex(printf('%%016x%%016x', author, high & ~%5$d))) WHERE is_blocked AND %1$s AND %3$s
           LIMIT ?3)
@@ -673,7 +678,8 @@ public final class QuarantinedBatchStore {
         AwaitedWrites.AWAITS_BATCH,
         conditionSql,
         columns,
-        Timestamp.MAX_COUNTER);
+        Timestamp.MAX_COUNTER,
+        HexFormat.of().formatHex(CorrectionDependencies.LATE_BATCHES_HASH.toBytes()));
   }
 
   public boolean hasBatchesAfterVersion(int schemaVersion) {
