@@ -69,7 +69,7 @@ public final class CorrectionDependencies {
 
   public List<Dependency> listDependencies(Batch batch) {
     BatchHeader header = batch.header();
-    if (header.schemaVersion() > maxVersion || header.siteId() == siteId || batch.isEnvelope()) {
+    if (header.schemaVersion() >= maxVersion || header.siteId() == siteId || batch.isEnvelope()) {
       return List.of();
     }
     List<Dependency> dependencies = new ArrayList<>();
@@ -77,17 +77,24 @@ public final class CorrectionDependencies {
       findConfirmedMigration(version)
           .ifPresent(migration -> addDependencies(batch, migration, dependencies));
     }
-    if (CorrectionConfirmations.isCorrection(header.siteId())) {
+    return dependencies;
+  }
+
+  /**
+   * Returns, for a correction, the held late batches of its run. They also depend on it, so each
+   * replay examines this wait: two stored waits for each other's hash would never end.
+   */
+  public List<Dependency> listLateBatches(Batch batch) {
+    BatchHeader header = batch.header();
+    List<Dependency> dependencies = new ArrayList<>();
+    if (CorrectionConfirmations.isCorrection(header.siteId())
+        && header.schemaVersion() <= maxVersion) {
       findConfirmedMigration(header.schemaVersion())
           .ifPresent(migration -> addLateBatches(batch, migration, dependencies));
     }
     return dependencies;
   }
 
-  /**
-   * Those batches also depend on {@code correction}, so each replay examines this wait. Two stored
-   * waits for each other's hash would never end.
-   */
   private void addLateBatches(
       Batch correction, Migration migration, List<Dependency> dependencies) {
     long carrierClock = confirmations.getCarrierClock(correction);

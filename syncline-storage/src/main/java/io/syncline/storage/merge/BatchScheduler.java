@@ -84,6 +84,7 @@ final class BatchScheduler {
   private final Map<Hash, Batch> blockedBatches = new LinkedHashMap<>();
   private final Map<Hash, Wait> waits = new HashMap<>();
   private long editCount;
+  private boolean awaitsLateBatches = true;
 
   BatchScheduler(MergeStores stores, int schemaVersion, RowDependencies rows) {
     MergeConnection connection = stores.connection;
@@ -110,6 +111,15 @@ final class BatchScheduler {
     scope = batches;
     candidates.addAll(batches);
     return buildPlan(Long.MAX_VALUE, streamOffsets);
+  }
+
+  /**
+   * Like {@link #scheduleBatches}, for the transaction of a migration. Its corrections await no
+   * late batch, because the site's own rows need them.
+   */
+  MergePlan scheduleMigrationBatches(List<Batch> batches) {
+    awaitsLateBatches = false;
+    return scheduleBatches(batches, Map.of());
   }
 
   /**
@@ -285,6 +295,9 @@ final class BatchScheduler {
           .ifPresent(hash -> dependencies.add(Dependency.ofBatch(Kind.CHAIN, hash)));
     }
     dependencies.addAll(corrections.listDependencies(batch));
+    if (awaitsLateBatches) {
+      dependencies.addAll(corrections.listLateBatches(batch));
+    }
     dependencies.addAll(rows.listDependencies(batch, hasHeldBatches, selectedHashes));
     if (hasHeldBatches) {
       held.getRequiredClocks(batch.hash())

@@ -46,7 +46,7 @@ public final class MergeTransaction {
     RowDependencies rows = new RowDependencies(stores, new HeldRowIndex(), List.of(), Map.of());
     MergePlan plan =
         new BatchScheduler(stores, catalog.getVersion(), rows)
-            .scheduleBatches(stores.applied.selectUnapplied(batches), Map.of());
+            .scheduleMigrationBatches(stores.applied.selectUnapplied(batches));
     holdBatches(plan);
     applyBatches(plan.listApplicableBatches());
   }
