@@ -7,5 +7,5 @@
 - **Rejected.** The clocks that headquarters announces before each correction are stored only as a maximum. A correction would then await every later edit of an author that keeps saving.
 - **Wrong guess.** The corrections that commit with a migration first had that dependency too, which hid the site's own edits in 15 of 16 generated histories. They are exempt, and the next replay applies their late batches.
 - **Cost.** A late batch that is held for another reason, such as a missing row, delays that migration's further corrections, and so other authors' late edits. A correction and its late batches commit as one unit.
-- **What remains.** A correction can still precede a late batch or a confirmation that has not arrived ([core6](core6-computed-rows-precede-transaction.md)).
+- **What remains.** A correction can still precede a late batch or a confirmation that has not arrived (late25 in the known issues).
 - **Tests.** `UncorrectedEditHistoryTest.correctionCommitsWithItsLateTransaction`, and `corrections/correction_shows_part_of_held_transaction.py`.
