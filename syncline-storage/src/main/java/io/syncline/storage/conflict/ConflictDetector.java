@@ -374,6 +374,14 @@ public final class ConflictDetector {
       if (loss != null && correctedLosses.isCorrected(time, loss, merged)) {
         loss = null;
       }
+      if (loss != null && correctedLosses.isLateForWinner(time, loss.winnerTime())) {
+        SiteWrite write = writes.get(index);
+        loss =
+            rules.reclassifyLateWrite(
+                write,
+                loss,
+                cell -> findValue(key, cell.columnId(), cell).equals(readValue(key, write)));
+      }
       storeLoss(merged, writes.get(index), loss);
       if (loss == null && writes.get(index).loss() == null && !merged.isVisible()) {
         storeConcurrentDelete(rules, merged, writes.get(index).cell());
@@ -532,10 +540,7 @@ public final class ConflictDetector {
     if (loss == null && write.loss() != null) {
       Conflicts.deleteConflict(writer, table, key, cell);
     } else if (loss != null && !loss.equals(write.loss())) {
-      Value value =
-          write.loss() != null && !write.isCollected()
-              ? conflicts.readValue(table, key, cell)
-              : findValue(key, cell.columnId(), cell);
+      Value value = readValue(key, write);
       // A conflict dated by a slow clock would be purged as soon as the clock is corrected.
       long detectionMillis =
           Math.max(
@@ -543,6 +548,13 @@ public final class ConflictDetector {
       conflicts.putConflict(
           writer, table, readKeyValues(merged), cell.withValue(value), loss, detectionMillis);
     }
+  }
+
+  private Value readValue(RowKey key, SiteWrite write) {
+    Cell cell = write.cell();
+    return write.loss() != null && !write.isCollected()
+        ? conflicts.readValue(table, key, cell)
+        : findValue(key, cell.columnId(), cell);
   }
 
   /** Returns the key in its stored spelling, which a {@link RowKey} can have normalized. */

@@ -11,6 +11,7 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
+import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.conflict.Conflict.Kind;
 import io.syncline.storage.conflict.DeliveryTimes.Reception;
 import io.syncline.storage.conflict.SiteWrite.Loss;
@@ -18,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -193,6 +196,46 @@ final class ConflictRules {
                     && (mayBeFoldedByCopy(cell.timestamp(), loss.winnerTime())
                         || laterWrites.stream().anyMatch(later -> hidesSuccessor(cell, later))));
     return isUndetermined ? new Loss(Kind.UNDETERMINED, loss.winnerTime()) : loss;
+  }
+
+  /**
+   * Revises the {@code loss} of a late {@code write} to a corrected migration that has inserted its
+   * key. The correction restores or lists the write, so it is tracked until the next write of an
+   * application decides.
+   *
+   * @param hasEqualValue tests whether a cell has the value of {@code write}
+   */
+  @Nullable Loss reclassifyLateWrite(SiteWrite write, Loss loss, Predicate<Cell> hasEqualValue) {
+    Cell cell = write.cell();
+    Timestamp migrationTime = loss.winnerTime();
+    boolean isNewLoss =
+        write.loss() == null
+            && (loss.kind() == Kind.DUPLICATE_KEY || loss.kind() == Kind.OVERWRITTEN)
+            && states.stream().anyMatch(state -> Objects.equals(migrationTime, state.insertTime()));
+    if (cell.columnId() == DELETE_COLUMN_ID || !(isNewLoss || loss.kind() == Kind.TRACKED)) {
+      return loss;
+    }
+    LaterWrite next =
+        listLaterWrites(cell, states).stream()
+            .filter(later -> !Migration.isReservedSiteId(later.time.siteId()))
+            .min(Comparator.comparing(LaterWrite::time))
+            .orElse(null);
+    if (next == null) {
+      return new Loss(Kind.TRACKED, migrationTime);
+    } else if (CorrectionConfirmations.isCorrection(next.replacedTime.siteId())) {
+      return null;
+    } else if (!next.replacedTime.equals(migrationTime)) {
+      return classifyReplacedWrite(cell, null, next);
+    }
+    // The migration's row needs no correction where it equals the late one.
+    boolean isSeen =
+        cell.columnId() == INSERT_COLUMN_ID
+            || next.time.siteId() == cell.timestamp().siteId()
+            || states.stream()
+                .map(state -> state.findCell(cell.columnId()))
+                .filter(other -> other != null && other.timestamp().equals(migrationTime))
+                .anyMatch(hasEqualValue);
+    return isSeen ? null : new Loss(next.isDelete ? Kind.DELETED : Kind.OVERWRITTEN, next.time);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.syncline.storage.conflict;
 
-import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualBatch;
 import io.syncline.core.migration.ResidualEffects;
@@ -9,6 +8,7 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.conflict.SiteWrite.Loss;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CorrectedLosses {
   private final Database database;
-  private @Nullable List<BatchHeader> correctedHeaders;
+  private @Nullable List<ResidualEffects> correctedEffects;
 
   CorrectedLosses(Database database) {
     this.database = database;
@@ -46,23 +46,41 @@ final class CorrectedLosses {
         || isRowOfCorrectedMigration(writeTime);
   }
 
+  /** Returns whether a corrected migration has written at {@code winnerTime} without the write. */
+  boolean isLateForWinner(Timestamp writeTime, @Nullable Timestamp winnerTime) {
+    return winnerTime != null
+        && !Migration.isReservedSiteId(writeTime.siteId())
+        && findCorrectedEffects(winnerTime)
+            .filter(effects -> effects.isLate(writeTime.siteId(), writeTime.clock()))
+            .isPresent();
+  }
+
   private boolean isRowOfCorrectedMigration(Timestamp time) {
+    return findCorrectedEffects(time).isPresent();
+  }
+
+  private Optional<ResidualEffects> findCorrectedEffects(Timestamp time) {
     if (time.siteId() != Migration.RESIDUAL_SITE_ID) {
-      return false;
+      return Optional.empty();
     }
-    if (correctedHeaders == null) {
-      correctedHeaders =
+    if (correctedEffects == null) {
+      correctedEffects =
           database
               .queryList(
                   "SELECT content FROM _syncline_migration",
                   row -> Migration.decode(row.getBytes(0)).getResidualEffects())
               .stream()
               .filter(ResidualEffects::isCorrectable)
-              .flatMap(effects -> effects.batches().stream())
-              .map(ResidualBatch::header)
               .toList();
     }
-    return correctedHeaders.stream()
-        .anyMatch(header -> header.minClock() <= time.clock() && time.clock() <= header.maxClock());
+    return correctedEffects.stream()
+        .filter(
+            effects ->
+                effects.batches().stream()
+                    .map(ResidualBatch::header)
+                    .anyMatch(
+                        header ->
+                            header.minClock() <= time.clock() && time.clock() <= header.maxClock()))
+        .findFirst();
   }
 }

@@ -16,6 +16,7 @@ import io.syncline.core.sql.SqlText;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.batch.Edit;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
@@ -38,6 +39,7 @@ public final class WriteHistory {
   private final Database database;
   private final Catalog catalog;
   private final Map<Integer, Long> collectedClocksBySiteId = new HashMap<>();
+  private final Map<Integer, Long> appliedClocksBySiteId = new HashMap<>();
 
   public WriteHistory(Database database, Catalog catalog) {
     this.database = database;
@@ -182,7 +184,11 @@ public final class WriteHistory {
                     GarbageCollectionHorizon.readHorizon(database).clock() - 1,
                     siteId == Migration.RESIDUAL_SITE_ID
                         ? Long.MAX_VALUE
-                        : new AppliedBatches(database).getMaxClock(siteId)));
+                        : getMaxAppliedClock(siteId)));
+  }
+
+  private long getMaxAppliedClock(int siteId) {
+    return appliedClocksBySiteId.computeIfAbsent(siteId, new AppliedBatches(database)::getMaxClock);
   }
 
   /** Returns the latest cell of the column, its predecessors and its successors in transforms. */
@@ -215,6 +221,34 @@ public final class WriteHistory {
         .orElse(null);
   }
 
+  /** Returns whether a DELETE that no correction has undone hides the applied {@code edit}. */
+  private boolean isDeleted(Table table, Edit edit, @Nullable Cell cell, RowState current) {
+    Timestamp deleteTime = current.deleteTime();
+    Timestamp insertTime = current.insertTime();
+    Timestamp time = edit.timestamp();
+    if (deleteTime == null) {
+      return false;
+    } else if (time.isAfter(deleteTime)) {
+      return !current.isVisible()
+          && (Migration.isReservedSiteId(time.siteId())
+              || time.clock() <= getMaxAppliedClock(time.siteId()));
+    }
+    return insertTime == null
+        || !current.isVisible()
+        || !Migration.isReservedSiteId(deleteTime.siteId())
+        || !CorrectionConfirmations.isCorrection(insertTime.siteId())
+        || (cell != null && findWinningCell(table, current, cell.columnId()) == null);
+  }
+
+  /**
+   * Returns whether {@code shown} is a correction that has sent the value of {@code cell} again.
+   */
+  private static boolean isRestoredByCorrection(Cell cell, Cell shown) {
+    return CorrectionConfirmations.isCorrection(shown.timestamp().siteId())
+        && shown.timestamp().isAfter(cell.timestamp())
+        && cell.requireValue().equals(shown.value());
+  }
+
   private Write explainWrite(
       Table table,
       Edit edit,
@@ -234,8 +268,7 @@ public final class WriteHistory {
         outcome = current.isVisible() ? Outcome.SUPERSEDED : Outcome.CURRENT;
         winnerTimestamp = current.isVisible() ? current.insertTime() : null;
       }
-    } else if (current.deleteTime() != null
-        && !(current.isVisible() && edit.timestamp().isAfter(current.deleteTime()))) {
+    } else if (isDeleted(table, edit, cell, current)) {
       outcome = Outcome.DELETED;
       winnerTimestamp = current.deleteTime();
     } else if (current.isVisible() && cell != null && successor != null) {
@@ -266,7 +299,8 @@ public final class WriteHistory {
     } else if (current.isVisible()) {
       Cell shown = cell == null ? null : findWinningCell(table, current, cell.columnId());
       if (cell == null
-          || (shown != null && cell.withReplacedTime(shown.replacedTime()).equals(shown))) {
+          || (shown != null && cell.withReplacedTime(shown.replacedTime()).equals(shown))
+          || (shown != null && isRestoredByCorrection(cell, shown))) {
         outcome =
             cell != null && ignored.isIgnored(current, cell) ? Outcome.DROPPED : Outcome.CURRENT;
       } else if (shown != null && !cell.timestamp().isAfter(shown.timestamp())) {
