@@ -189,9 +189,21 @@ class Fleet:
             self.devices.append(site)
 
     def add_depot(self, site: str) -> None:
+        """Start a new depot, and wait for its first report to headquarters, for at most LINK_TIMEOUT_S.
+
+        Before its first link no other site knows its address, nor does a backup of headquarters.
+        """
         self.join_site(site, "depot")
         self.addresses[site] = get_free_address()
         self.start_server(site)
+        deadline = time.monotonic() + LINK_TIMEOUT_S
+        while not self.has_report(site) and time.monotonic() < deadline:
+            time.sleep(0.1)
+
+    def has_report(self, site: str) -> bool:
+        """Return whether headquarters has a status report of `site`. Release 0.1.0 does not tell, and gives True."""
+        members = json.loads(self.run_command("fleet", HEADQUARTERS, "--json").stdout)["sites"]
+        return any(member.get("release", "0.1.0") for member in members if member["name"] == site)
 
     def publish_migration(self, sql: str) -> None:
         self.schema_version += 1
