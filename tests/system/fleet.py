@@ -226,17 +226,6 @@ class Fleet:
     def sync_device(self, site: str, depot: str = HEADQUARTERS) -> None:
         self.run_command("sync", site, "--depot", self.addresses[depot])
 
-    def sync_when_connected(self, site: str, depot: str = HEADQUARTERS) -> None:
-        """Sync right after a peer of `depot` has started. Repeats only a complete round with an isolated depot."""
-
-        def has_synced_with_connected_depot() -> bool:
-            result = self.run_command("sync", site, "--depot", self.addresses[depot], expected_code=None)
-            if result.returncode not in (0, ISOLATED_EXIT_CODE):
-                raise SetupError(f"sync {site}: exit {result.returncode}: {result.stderr}")
-            return result.returncode == 0
-
-        wait_until(has_synced_with_connected_depot, f"{depot} reaches another depot")
-
     def sync_all(self, depot: str = HEADQUARTERS) -> None:
         for _ in range(2):
             with ThreadPoolExecutor(8) as executor:

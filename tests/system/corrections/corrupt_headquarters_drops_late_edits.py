@@ -49,7 +49,7 @@ def push_during_corruption(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("sync", "laptop", "--depot", fleet.addresses["north"], expected_code=ISOLATED_EXIT_CODE)
     wait_until(lambda: count_rows(fleet, "north", "syncline_quarantine") == 1, "north holds the late edits")
     fleet.start_server("hq")
-    fleet.sync_when_connected("laptop")
+    fleet.sync_device("laptop")
     poll_until(lambda: fleet.query_rows("hq", STATE_QUERY) == EXPECTED_ROWS, 60)
     for _ in range(2):
         time.sleep(2)

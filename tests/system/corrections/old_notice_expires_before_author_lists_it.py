@@ -40,7 +40,7 @@ def reconnect_author(fleet: Fleet, is_control: bool) -> None:
     check_equal(fleet.query_rows("ana", "SELECT hours FROM job"), [(8,)], "hours of site=ana before its absence")
 
     clocks.advance_time((25 if is_control else 32) * DAY_S)
-    fleet.sync_when_connected("ana")
+    fleet.sync_device("ana")
 
     check_equal(fleet.query_rows("ana", "SELECT hours FROM job"), [], "hours of site=ana after its absence")
     check_equal(list_entries(fleet, "ana"), [([11], {"hours": 8})], "the listed writes of site=ana")

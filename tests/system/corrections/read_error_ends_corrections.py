@@ -30,7 +30,7 @@ def fail_one_read(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(SCHEMA_SQL)
     fleet.add_depot("north")
     fleet.add_devices("ana")
-    fleet.sync_when_connected("ana", "north")
+    fleet.sync_device("ana", "north")
     fleet.publish_migration(MIGRATION_SQL)
     stop_server(fleet, "hq")
     fleet.execute_sql("ana", "UPDATE job SET state = 'done' WHERE id = 1")

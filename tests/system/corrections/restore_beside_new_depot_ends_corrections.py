@@ -38,11 +38,11 @@ def restore_beside_new_depot(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("second", "INSERT INTO job VALUES (3, 'paid', 'b')")
     fleet.publish_migration(MIGRATION_SQL)
     create_backup(fleet, "hq")
-    fleet.sync_when_connected("first")
+    fleet.sync_device("first")
     for depot in "hq", "north":
         wait_until(lambda: fleet.query_rows(depot, STATE_QUERY) == EXPECTED_ROWS[:2], f"{depot} has the correction")
     fleet.add_depot("south")
-    fleet.sync_when_connected("first", "south")
+    fleet.sync_device("first", "south")
 
     absent_depot = "south" if is_control else "north"
     stop_server(fleet, absent_depot)
@@ -50,7 +50,7 @@ def restore_beside_new_depot(fleet: Fleet, is_control: bool) -> None:
     fleet.start_server("hq")
     wait_until(lambda: fleet.query_rows("hq", STATE_QUERY) == EXPECTED_ROWS[:2], "hq catches up")
     fleet.start_server(absent_depot)
-    fleet.sync_when_connected("first", absent_depot)
+    fleet.sync_device("first", absent_depot)
     try_sync(fleet, "second")
     wait_for_corrections(fleet, "second")
     entries = json.loads(fleet.run_command("review", "hq", "--json").stdout)["entries"]

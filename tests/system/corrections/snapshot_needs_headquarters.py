@@ -30,7 +30,7 @@ def sync_without_headquarters(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("north")
     fleet.add_devices("laptop", "other")
     fleet.execute_sql("other", "INSERT INTO part VALUES (1, 'valve')")
-    fleet.sync_when_connected("other", "north")
+    fleet.sync_device("other", "north")
     fleet.publish_migration(MIGRATION_SQL)
     wait_until(lambda: fleet.query_rows("north", VERSION_QUERY) == [(2,)], "north migrates")
     wait_until(lambda: fleet.query_rows("north", PART_QUERY) == [("valve",)], "north merges")
@@ -40,7 +40,7 @@ def sync_without_headquarters(fleet: Fleet, is_control: bool) -> None:
         for path in (fleet.root / depot).glob("log.db*"):
             path.unlink()
         fleet.start_server(depot)
-    fleet.sync_when_connected("other", "north")
+    fleet.sync_device("other", "north")
     stop_server(fleet, "hq")
     fleet.execute_sql("laptop", f"INSERT INTO {'part' if is_control else 'job'} VALUES (2, 'late')")
     outcome = try_sync(fleet, "laptop", "north").returncode, fleet.query_rows("laptop", PART_QUERY)

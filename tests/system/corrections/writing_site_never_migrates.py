@@ -61,7 +61,7 @@ def insert_during_migration(fleet: Fleet, is_control: bool) -> None:
         return [fleet.query_rows(site, VERSION_QUERY)[0][0] for site in SITES]
 
     def sync_and_check_versions() -> bool:
-        fleet.sync_when_connected("single")
+        fleet.sync_device("single")
         print(f"versions of {SITES}: {list_versions()}", flush=True)
         return list_versions() == [2] * len(SITES) or any(client.done() for client in clients)
 

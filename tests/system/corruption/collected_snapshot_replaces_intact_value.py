@@ -20,13 +20,13 @@ def load_collected_snapshot(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("north")
     fleet.add_depot("south")
     fleet.add_devices("a")
-    fleet.sync_when_connected("a", "south")
+    fleet.sync_device("a", "south")
     clocks.execute_sql(HEADQUARTERS, "INSERT INTO job VALUES (7, 'old')")
     wait_until(lambda: bool(fleet.query_rows("north", "SELECT 1 FROM job WHERE id = 7")), "north has job 7")
     clocks.advance_time(500 * DAY_S)
     collect_at_depot(clocks, "north")
     if is_control:
-        fleet.sync_when_connected("a", "north")
+        fleet.sync_device("a", "north")
     stop_server(fleet, "south")
     fleet.run_command("revoke", HEADQUARTERS, "south")  # The laptop rebuilds from the snapshot of north.
     for depot in "north", HEADQUARTERS:

@@ -16,7 +16,7 @@ def compare_with_damaged_depots(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("north")
     credentials_files = {site: enroll_site(fleet, site, "depot", "north") for site in ("south", "west")}
     for depot in "hq", "north":
-        fleet.sync_when_connected("a", depot)
+        fleet.sync_device("a", depot)
     for depot in "hq", "north":
         stop_server(fleet, depot)
     if not is_control:

@@ -19,7 +19,7 @@ EXPECTED_ROWS = [(1, 99), (3, 30)]
 
 def merge_transaction(fleet: Fleet) -> None:
     fleet.execute_sql("ben", "BEGIN; UPDATE job SET price = 99 WHERE id = 1; DELETE FROM job WHERE id = 2; COMMIT")
-    fleet.sync_when_connected("ben", "north")
+    fleet.sync_device("ben", "north")
     wait_until(lambda: all(fleet.query_rows(site, QUERY) == EXPECTED_ROWS for site in fleet.servers), "depots merge")
 
 

@@ -26,7 +26,7 @@ def replay_swap_after_rename(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(SCHEMA_SQL)
     fleet.add_devices("laptop")
     fleet.add_depot("north")
-    fleet.sync_when_connected("laptop", "north")
+    fleet.sync_device("laptop", "north")
     fleet.execute_sql("laptop", SWAP_SQL)
     fleet.kill_server(HEADQUARTERS)
     fleet.run_command("sync", "laptop", "--depot", fleet.addresses["north"], expected_code=None)

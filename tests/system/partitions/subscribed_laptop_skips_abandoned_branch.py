@@ -39,7 +39,7 @@ def write_after_fork(fleet: Fleet, is_control: bool) -> None:
     fleet.run_command("join", "van", "--credentials", fleet.root / "van.credentials")
     fleet.add_depot("north")
     fleet.add_devices("author")
-    fleet.sync_when_connected("author", "north")
+    fleet.sync_device("author", "north")
     create_backup(fleet, "author")
     connect_author(fleet, "north")
     send_edit(fleet, "INSERT INTO job VALUES ('northland', 2, 'first')")

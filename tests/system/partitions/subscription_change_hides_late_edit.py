@@ -26,7 +26,7 @@ def leave_partition_across_migrations(fleet: Fleet, is_control: bool) -> None:
     start_regional_fleet(fleet, laptop="northland southland")
     fleet.add_depot("north")
     fleet.run_command("join", "laptop", "--credentials", fleet.root / "laptop.credentials")
-    fleet.sync_when_connected("laptop", "north")
+    fleet.sync_device("laptop", "north")
     fleet.execute_sql("laptop", "UPDATE job SET state = 'done' WHERE region = 'northland'")
     fleet.publish_migration(TOKEN_SQL)
     fleet.publish_migration(MOVE_SQL)

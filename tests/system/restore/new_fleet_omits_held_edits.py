@@ -39,7 +39,7 @@ def create_fleet_from_depot(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("north")
     fleet.add_depot("south")
     fleet.add_devices("laptop")
-    fleet.sync_when_connected("laptop", "north")
+    fleet.sync_device("laptop", "north")
     fleet.execute_sql("laptop", "INSERT INTO job VALUES (3, 'done')")
     if is_control:
         fleet.sync_device("laptop")
@@ -49,7 +49,7 @@ def create_fleet_from_depot(fleet: Fleet, is_control: bool) -> None:
     fleet.kill_server("hq")
     shutil.rmtree(fleet.root / "hq")
 
-    fleet.sync_when_connected("laptop", "north")
+    fleet.sync_device("laptop", "north")
     held_sql = "SELECT count(*) > 0 FROM syncline_quarantine"
     wait_until(lambda: fleet.query_rows("north", held_sql) == [(not is_control,)], "north has merged the edit")
     outputs = [

@@ -25,7 +25,7 @@ def revoke_depots_of_collected_edit(fleet: Fleet) -> MachineClocks:
     fleet.add_depot("south")  # A device collects row clocks only at a depot that reaches another.
     fleet.add_devices("laptop")
     wait_for_depot_links(fleet)
-    fleet.sync_when_connected("laptop", "north")
+    fleet.sync_device("laptop", "north")
     fleet.kill_server("hq")
     clocks.execute_sql("north", "INSERT INTO job VALUES (3, 'dispatched')")
     wait_until(

@@ -39,7 +39,7 @@ def restore_after_publication(fleet: Fleet, is_control: bool) -> None:
         fleet.run_command("restore", "hq", fleet.root / "hq.backup")
     fleet.start_server("hq")
     for depot in ("north", "hq", "north", "hq"):
-        fleet.sync_when_connected("a", depot)
+        fleet.sync_device("a", depot)
     rows_by_site = {site: fleet.query_rows(site, QUERY) for site in ("hq", "north", "a")}
     check_equal(rows_by_site, dict.fromkeys(rows_by_site, EXPECTED_ROWS), QUERY)
 

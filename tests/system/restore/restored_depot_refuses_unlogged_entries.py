@@ -32,7 +32,7 @@ def sync_after_restore(fleet: Fleet, is_control: bool) -> None:
     if not is_control:
         for path in (fleet.root / "cleo").glob("log.db*"):
             path.unlink()
-    fleet.sync_when_connected("ana")
+    fleet.sync_device("ana")
     wait_for_note(fleet, "hq", "ana")
     wait_for_note(fleet, "depot", "ana")
     results = [try_sync(fleet, "cleo") for _ in range(3)]

@@ -45,7 +45,7 @@ def receive_late_value(fleet: Fleet, is_control: bool) -> None:
         fleet.start_server("north")
     fleet.start_server("hq")
     wait_for_row(fleet, "hq", (1, "done"))
-    fleet.sync_when_connected("laptop")
+    fleet.sync_device("laptop")
 
     check_equal(list_values(fleet, "laptop"), EXPECTED_VALUES, "dropped values at site=laptop")
     check_equal(list_values(fleet, "hq"), EXPECTED_VALUES, "dropped values at site=hq")

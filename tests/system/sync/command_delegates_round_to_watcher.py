@@ -46,7 +46,7 @@ def delegate_rounds(fleet: Fleet, is_control: bool) -> None:
     check_equal("no depot is reachable" in error, True, f"cause in error={error}")
     fleet.kill_server("watch")
     fleet.start_server("hq")
-    fleet.sync_when_connected("b")
+    fleet.sync_device("b")
     check_pull(fleet, 2)
     if not is_control:
         with open(fleet.root / "a/rounds/watcher.lock", "w") as lock_file:

@@ -24,7 +24,7 @@ def run_failover(fleet: Fleet, is_control: bool) -> None:
     fleet.add_depot("depot")
     for site in "author", "reader":
         fleet.run_command("join", site, "--credentials", fleet.root / f"{site}.credentials")
-    fleet.sync_when_connected("author", "depot")
+    fleet.sync_device("author", "depot")
     start_command(fleet, "watch", "sync", "author", "--watch")
     wait_until(lambda: "Synced with" in read_log(fleet, "watch"), "the author watches a depot")
     paused_depot, other_depot = ("depot", "hq") if "Synced with depot" in read_log(fleet, "watch") else ("hq", "depot")

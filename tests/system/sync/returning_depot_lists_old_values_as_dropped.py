@@ -23,7 +23,7 @@ def return_with_duplicate(fleet: Fleet, is_control: bool) -> None:
         fleet.add_depot(site)
     fleet.add_devices("laptop")
     wait_for_depot_links(fleet)
-    fleet.sync_when_connected("laptop", "north")
+    fleet.sync_device("laptop", "north")
     stopped_sites = [] if is_control else ["hq", "south", "east"]
     for site in stopped_sites:
         stop_server(fleet, site)
@@ -32,7 +32,7 @@ def return_with_duplicate(fleet: Fleet, is_control: bool) -> None:
     fleet.kill_server("north")
     for site in stopped_sites:
         fleet.start_server(site)
-    fleet.sync_when_connected("laptop")
+    fleet.sync_device("laptop")
     wait_until(lambda: fleet.query_rows("hq", "SELECT fax FROM job WHERE id = 1") == [("555",)], "hq shows the value")
     start_watch(FaketimeClocks(fleet), "laptop")
     for job_id in range(3, 3 + COMMIT_COUNT):

@@ -43,7 +43,7 @@ def pull_through_old_depot(fleet: Fleet, is_control: bool) -> None:
     upgrade_server(fleet, "hq")
     upgrade_server(fleet, "north")
     fleet.run_command("pin", "laptop", 2)
-    fleet.sync_when_connected("laptop", "south")
+    fleet.sync_device("laptop", "south")
     wait_until(
         lambda: fleet.run_command("raise-level", "hq", "--past", "south", expected_code=None).returncode == 0,
         "raise-level succeeds",

@@ -45,7 +45,7 @@ def restore_headquarters(fleet: Fleet, is_control: bool) -> None:
         wait_until(lambda: fleet.query_rows(depot, VERSION_QUERY) == [(2,)], f"{depot} migrates")
     fleet.kill_server("south")
     fleet.run_command("backup", "hq", fleet.root / "hq.backup")
-    fleet.sync_when_connected("laptop", "north")
+    fleet.sync_device("laptop", "north")
     wait_until(lambda: fleet.query_rows("hq", STATE_QUERY) == [("done",)], "hq corrects the late edit")
     # The reader gets the late edit in a snapshot, so it cannot relay that batch to headquarters.
     fleet.run_command("join", "reader", "--credentials", credentials_file)
@@ -68,7 +68,7 @@ def restore_headquarters(fleet: Fleet, is_control: bool) -> None:
     # No run can reproduce the correction after this edit, so only the return of the depot ends the wait.
     fleet.execute_sql("laptop", "UPDATE job SET state = 'new' WHERE id = 1")
     fleet.start_server("north")
-    fleet.sync_when_connected("laptop", "north")
+    fleet.sync_device("laptop", "north")
     wait_until(lambda: fleet.query_rows("hq", STATE_QUERY) == [("new",)], "hq corrects the second late edit", 180)
 
 
