@@ -50,3 +50,24 @@ and on generated histories. Rows without a result were only read. "No bug" means
 The load reported every wait for a correction as `HELD_AFTER_ROUND`. Ignoring every reported wait would hide one that never ends, so a wait is
 a violation again once the depot shows a transaction that headquarters made after the correction. The [load's rules](../tests/system/generators/load/README.md#rules)
 have the conditions, and `load_checker_classifies_holds.py` tests them. A first version rejected the reason `predecessor`, which the later transactions of a held author have.
+
+## Changed tests
+
+A model-run review, which wrote none of these changes, read every existing test that changed after `d337c35f`. The tests that this table omits only gained
+cases or assertions, followed a new signature, or replaced a sleep with a wait for the same condition.
+
+| Test | Change | Outcome |
+|---|---|---|
+| `save_fails_while_photos_are_merged.py` | Lost its limit of 3 s for a save | **Restored**, for the smaller of the wait and the CPU time of `sync` during it. A lock that is held idly for under 60 s passes |
+| `late_replay_stalls_live_sync.py` | A live edit may await 1,000,000 replayed edits, instead of 5 s | **Weaker, and not restored.** A stall without progress passes for 300 s. By the figures in [its bug](bugs/bound5-late-replay-stalls-live-sync.md), that many edits take about 7 s, so the old limit can fail on an idle machine |
+| `collection_time_grows_with_conflicts.py` | Deleted | Kept. `BoundedWorkTest` counts the instructions of a step, which was the cause. No script measures a watcher's total lock time |
+| `delegated_sync_hides_blocking_lock.py` | Its timeout is 25 s again | Kept |
+| `migration_key_collision.py`, `recovered_headquarters_holds_late_edit.py` | Repeat `sync` until the laptop has migrated | Kept. A laptop awaits its correction, and the final rows are checked as before or more fully |
+| `OldApplicationTest`, `DataStatementTest` | A DELETE is now refused, and an INSERT now succeeds | Kept. Each asserts the new result exactly |
+| `UncorrectedEditHistoryTest` | Lost the expected failure of late22 | Kept. `WritePauseTest` and `writing_site_never_migrates.py` cover it |
+| `hibernate_joined_bulk_update_fails.py` | Became an `open:` script | Kept. It still fails on the default strategy, and now checks the workaround |
+| `check_history.py` | Accepts a [wait for a correction](#waits-for-corrections) | Kept |
+| `Fleet.run_command` | Repeats a `sync` that exits with 5 | **Narrowed** to fleets with several depots. [What it cannot hide](bugs/sync-races-depot-link.md) |
+
+The review itself changed `write_pause_blocks_saves_during_rewrite.py` to the same measure of a save's wait, and made any write pause fail it. Its other [changes](flaky-tests.md) add waits before unchanged assertions.
+No second reviewer has read those.
