@@ -375,6 +375,19 @@ public final class AppliedBatches {
     return siteIds;
   }
 
+  /** Returns whether every edit is applied that headquarters had when it ran {@code migration}. */
+  public boolean hasEarlierEdits(Migration migration) {
+    return migration
+        .getResidualEffects()
+        .selectAppliedClocks(new PartitionStore(database).getSubscription())
+        .entrySet()
+        .stream()
+        .allMatch(
+            entry ->
+                entry.getKey() == Migration.RESIDUAL_SITE_ID
+                    || getMaxClock(entry.getKey()) >= entry.getValue());
+  }
+
   public long getMaxClock(int siteId) {
     return readChain(siteId).getMaxClock();
   }

@@ -80,7 +80,8 @@ public final class ConcurrentDeletes {
         0,
         MAX_CANDIDATE_COUNT
             - database.queryLong(
-                "SELECT count(*) FROM _syncline_conflict WHERE table_id = ?", -table.getId()));
+                "SELECT count(*) FROM _syncline_conflict WHERE table_id = ? AND column_id < 0",
+                -table.getId()));
   }
 
   /**
@@ -97,7 +98,8 @@ public final class ConcurrentDeletes {
   }
 
   private void updateCandidates(Supplier<Catalog> catalog, Outbox outbox, long nowMillis) {
-    if (database.queryLong("SELECT 1 FROM _syncline_conflict WHERE table_id < 0") == 0) {
+    if (database.queryLong("SELECT 1 FROM _syncline_conflict WHERE table_id < 0 AND column_id < 0")
+        == 0) {
       return;
     }
     List<Runnable> updates = new ArrayList<>();
@@ -123,7 +125,7 @@ public final class ConcurrentDeletes {
   private Map<Integer, Map<Integer, List<Candidate>>> readCandidates() {
     return database
         .queryList(
-            "SELECT -table_id, row_key, clock, winner_clock, winner_site_id, value FROM _syncline_conflict WHERE table_id < 0",
+            "SELECT -table_id, row_key, clock, winner_clock, winner_site_id, value FROM _syncline_conflict WHERE table_id < 0 AND column_id < 0",
             row ->
                 new Candidate(
                     row.getInt(0),

@@ -281,6 +281,10 @@ final class ConflictRules {
             : clock != null && SeenRows.hasTimestamp(clock, cell));
   }
 
+  boolean hasLaterWrite(Cell cell) {
+    return !listLaterWrites(cell, states).isEmpty();
+  }
+
   /** Returns whether {@code cell} was folded into a later write or DELETE in {@code sealedRows}. */
   boolean hasFoldedSuccessor(Cell cell, List<RowState> sealedRows) {
     return listLaterWrites(cell, sealedRows).stream()

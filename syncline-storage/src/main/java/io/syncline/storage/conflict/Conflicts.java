@@ -298,7 +298,10 @@ public final class Conflicts {
     putEntry(writer, table.getId(), table, keyValues, cell, loss, nowMillis);
   }
 
-  /** Like {@link #putConflict}; {@code storedTableId} is negative for {@link ConcurrentDeletes}. */
+  /**
+   * Like {@link #putConflict}; {@code storedTableId} is negative for {@link ConcurrentDeletes} and
+   * {@link MovedWrites}.
+   */
   void putEntry(
       InternalRowWriter writer,
       int storedTableId,

@@ -164,7 +164,11 @@ public final class LostWriteSearch {
     return clock.isVisible()
         && (change.insertTime() == null || change.insertTime().equals(clock.insertTime()))
         && change.cells().stream()
-            .filter(cell -> table.getLineage().isContinued(cell.columnId()))
+            .filter(
+                cell ->
+                    table.getLineage().isContinued(cell.columnId())
+                        || (table.isConsumed(cell.columnId())
+                            && table.getLineage().isSource(cell.columnId())))
             .allMatch(
                 cell ->
                     SeenRows.hasTimestamp(clock, cell)

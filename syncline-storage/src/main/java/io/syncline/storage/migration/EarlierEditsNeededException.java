@@ -5,10 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.syncline.core.SynclineException;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.util.Text;
-import io.syncline.pages.sqlite.Database;
-import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.schema.SchemaObject;
-import io.syncline.storage.sqlite.PartitionStore;
 import java.util.List;
 
 /**
@@ -25,22 +22,5 @@ final class EarlierEditsNeededException extends SynclineException {
             migration,
             triggers.get(0).tableName(),
             triggers.stream().map(SchemaObject::name).collect(joining(", "))));
-  }
-
-  /**
-   * Returns whether {@code database} has merged every edit that headquarters had when it ran {@code
-   * migration}.
-   */
-  static boolean hasEarlierEdits(Database database, Migration migration) {
-    AppliedBatches applied = new AppliedBatches(database);
-    return migration
-        .getResidualEffects()
-        .selectAppliedClocks(new PartitionStore(database).getSubscription())
-        .entrySet()
-        .stream()
-        .allMatch(
-            entry ->
-                entry.getKey() == Migration.RESIDUAL_SITE_ID
-                    || applied.getMaxClock(entry.getKey()) >= entry.getValue());
   }
 }

@@ -12,6 +12,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.QuarantinedBatchStore;
@@ -413,7 +414,7 @@ public final class PendingMigrations {
     return failedSchemaCookie != database.readSchemaCookie()
         || (migrationAwaitingEdits == null
             ? clock.getMonotonicNanos() - retryTimeNanos >= 0
-            : EarlierEditsNeededException.hasEarlierEdits(database, migrationAwaitingEdits));
+            : new AppliedBatches(database).hasEarlierEdits(migrationAwaitingEdits));
   }
 
   private void recordFailure(Migration migration, SynclineException error) {

@@ -12,6 +12,7 @@ import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.batch.MissedEditStore;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.capture.UniqueEnforcement;
+import io.syncline.storage.conflict.MovedWrites;
 import io.syncline.storage.migration.step.StepRunner;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.HiddenValues;
@@ -25,6 +26,7 @@ final class ReplicaTransition {
   private final Outbox outbox;
   private final MissedEditStore missedEdits;
   private final DiscardedWriteStore discardedWrites;
+  private final MovedWrites movedWrites;
 
   ReplicaTransition(Database database, int siteId, Clock clock, OnlineMigrator onlineMigrator) {
     this.onlineMigrator = onlineMigrator;
@@ -32,6 +34,7 @@ final class ReplicaTransition {
     this.outbox = new Outbox(database, siteId, clock);
     this.missedEdits = new MissedEditStore(database, siteId, clock);
     this.discardedWrites = new DiscardedWriteStore(database, siteId, clock);
+    this.movedWrites = new MovedWrites(database, siteId, clock);
   }
 
   /** Needs a transaction in which capture is suspended, and CHECK and foreign keys are off. */
@@ -49,6 +52,7 @@ final class ReplicaTransition {
     }
 
     discardedWrites.checkAppliedEdits(previous, migration);
+    movedWrites.trackWrites(previous, migration);
     prepared.ifPresent(tables -> tables.startSteps(migration));
     StepRunner.runSteps(
         database,

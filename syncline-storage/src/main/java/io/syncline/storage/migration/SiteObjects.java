@@ -15,6 +15,7 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.schema.Diagnostics;
 import io.syncline.storage.schema.ReferenceRules;
 import io.syncline.storage.schema.ReusedNames;
@@ -145,7 +146,7 @@ final class SiteObjects {
     for (ReplacedTableTriggers triggers : replacedTriggers) {
       List<SchemaObject> skippedTriggers = triggers.fireTriggers();
       if (!skippedTriggers.isEmpty()
-          && !EarlierEditsNeededException.hasEarlierEdits(database, migrations.get(0))) {
+          && !new AppliedBatches(database).hasEarlierEdits(migrations.get(0))) {
         throw new EarlierEditsNeededException(migrations.get(0), skippedTriggers);
       }
       skippedTriggers.forEach(trigger -> recordChange(trigger, MISSED_CHANGES));
