@@ -369,8 +369,17 @@ final class ConflictRules {
     boolean isShown =
         cell.columnId() == INSERT_COLUMN_ID
             ? cell.timestamp().equals(merged.insertTime())
-            : SeenRows.hasTimestamp(merged, cell);
+            : SeenRows.hasTimestamp(merged, cell) && !precedesInsertOfSuccessor(cell);
     return isShown ? null : listed;
+  }
+
+  /** An INSERT on the new schema leaves the cell of a column that a corrected UPDATE has ended. */
+  private boolean precedesInsertOfSuccessor(Cell cell) {
+    Timestamp insertTime = merged.insertTime();
+    return !table.getLineage().isContinued(cell.columnId())
+        && insertTime != null
+        && insertTime.isAfter(cell.timestamp())
+        && !Migration.isReservedSiteId(insertTime.siteId());
   }
 
   private Kind chooseKind(Cell cell, LaterWrite winner) {
