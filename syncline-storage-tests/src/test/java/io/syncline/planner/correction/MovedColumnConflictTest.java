@@ -27,10 +27,10 @@ class MovedColumnConflictTest {
           "ALTER TABLE job ADD text; UPDATE job SET text = (SELECT count(*) FROM job) || note; ALTER TABLE job DROP note");
   private static final List<String> EDITS =
       List.of(
-          "UPDATE job SET note = '%2$s' WHERE id = '%1$s'",
-          "UPDATE job SET note = '%2$s', state = '%2$s' WHERE id = '%1$s'",
-          "UPDATE job SET note = '%2$s' WHERE id = '%1$s'",
-          "DELETE FROM job WHERE id = '%1$s'");
+          "UPDATE job SET note = '$value' WHERE id = '$id'",
+          "UPDATE job SET note = '$value', state = '$value' WHERE id = '$id'",
+          "UPDATE job SET note = '$value' WHERE id = '$id'",
+          "DELETE FROM job WHERE id = '$id'");
   private static final int STEP_COUNT = 14;
 
   static LongStream listSeeds() {
@@ -61,7 +61,10 @@ class MovedColumnConflictTest {
           fleet.pullBatches(laptop, batch -> true);
         }
         String edit = EDITS.get(random.nextInt(EDITS.size() - (step < STEP_COUNT / 2 ? 1 : 0)));
-        fleet.editRows(laptop, edit.formatted(random.nextBoolean() ? "A" : "B", "value-" + step));
+        fleet.editRows(
+            laptop,
+            edit.replace("$id", random.nextBoolean() ? "A" : "B")
+                .replace("$value", "value-" + step));
         fleet.pushBatches(laptop);
       }
       fleet.pullBatches(fleet.getHeadquarters(), batch -> true);

@@ -47,8 +47,8 @@ class ReplacedWritesTest {
       fleet.publishMigration(
           """
           CREATE TABLE archive(id INTEGER PRIMARY KEY, note);
-          INSERT INTO archive SELECT * FROM job WHERE id = %1$d; DELETE FROM job WHERE id = %1$d"""
-              .formatted(archivedId));
+          INSERT INTO archive SELECT * FROM job WHERE id = ?; DELETE FROM job WHERE id = ?"""
+              .replace("?", String.valueOf(archivedId)));
       if (followsPublication) {
         fleet.editRows(lateLaptop, lateSql);
       }
