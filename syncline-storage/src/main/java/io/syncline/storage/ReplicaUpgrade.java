@@ -3,6 +3,7 @@ package io.syncline.storage;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.batch.Acknowledgements;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.ConvertedKeyRepair;
 import io.syncline.storage.batch.CorrectionConfirmations;
@@ -127,6 +128,7 @@ final class ReplicaUpgrade {
     StateViews.createViews(database);
     Differences.createView(database);
     Conflicts.createView(database);
+    Acknowledgements.upgradeHints(database);
     int siteId = (int) new Metadata(database).getLong(Replica.SITE_ID);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {

@@ -17,6 +17,16 @@ public final class Acknowledgements {
   public static final String IS_OPEN_SQL =
       " NOT EXISTS (SELECT 1 FROM _syncline_acknowledged WHERE (table_id, row_key, column_id, clock) = (entry.table_id, entry.row_key, entry.column_id, entry.clock)) ";
 
+  /**
+   * The {@code column_id} of an acknowledged hint. It differs from that of the hint's DELETE,
+   * because a conflict of that DELETE can replace the hint.
+   */
+  private static final int HINT_COLUMN_ID = -2;
+
+  /** Like {@link #IS_OPEN_SQL}, for hints. */
+  public static final String IS_OPEN_HINT_SQL =
+      IS_OPEN_SQL.replace("entry.column_id", Integer.toString(HINT_COLUMN_ID));
+
   private static final String KEY_COLUMNS = "table_id, row_key, column_id, clock";
 
   /** A violation has a {@code column_id} up to this, which identifies its constraint. */
@@ -31,7 +41,9 @@ public final class Acknowledgements {
   /** The entries that one command lists. */
   public enum EntryList {
     CONFLICTS(
-        "SELECT %1$s, (SELECT value FROM _syncline_meta WHERE name = 'site_id') AS site_id FROM _syncline_conflict WHERE kind != 'tracked'"),
+        "SELECT table_id, row_key, iif(kind = 'duplicate_rows', "
+            + HINT_COLUMN_ID
+            + ", column_id) AS column_id, clock, (SELECT value FROM _syncline_meta WHERE name = 'site_id') AS site_id FROM _syncline_conflict WHERE kind != 'tracked'"),
     DROPPED_VALUES(
         "SELECT %1$s, site_id FROM _syncline_dropped UNION ALL SELECT %1$s, site_id FROM _syncline_missed");
 
@@ -80,6 +92,14 @@ public final class Acknowledgements {
         "CREATE TABLE IF NOT EXISTS _syncline_acknowledged(table_id INTEGER, row_key BLOB, column_id INTEGER, clock INTEGER, PRIMARY KEY("
             + KEY_COLUMNS
             + ")) WITHOUT ROWID");
+  }
+
+  /** Converts the acknowledgements of hints that release 0.4.0 has stored. Idempotent. */
+  public static void upgradeHints(Database database) {
+    database.execute(
+        Text.format(
+            "UPDATE OR REPLACE _syncline_acknowledged SET column_id = %2$d WHERE (%1$s) IN (SELECT %1$s FROM _syncline_conflict WHERE kind = 'duplicate_rows')",
+            KEY_COLUMNS, HINT_COLUMN_ID));
   }
 
   /**

@@ -45,7 +45,7 @@ public final class Conflicts {
   /** Likewise for the hints, which name no lost write and can be wrong. */
   private static final String HINTS_SQL =
       " FROM _syncline_conflict AS entry WHERE kind = 'duplicate_rows' AND"
-          + Acknowledgements.IS_OPEN_SQL;
+          + Acknowledgements.IS_OPEN_HINT_SQL;
 
   private static final String TABLE = "_syncline_conflict";
 

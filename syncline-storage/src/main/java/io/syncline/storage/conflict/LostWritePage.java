@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class LostWritePage {
   private final ByteReader reader;
   private final long missingMillis;
   private final byte[] nextPageToken;
+  private boolean readsDroppedColumns = true;
 
   /**
    * What a search has found of one row.
@@ -115,6 +117,11 @@ public final class LostWritePage {
         key, insertClock == 0 ? null : new Timestamp(insertClock, siteId), null, cells);
   }
 
+  /** For the page of a depot before release 0.5.0, which lacks {@link DroppedColumnDeletes}. */
+  public void ignoreDroppedColumns() {
+    readsDroppedColumns = false;
+  }
+
   /** Returns the time of the period's last batch that the depot's log lacks, or 0 if it has all. */
   public long getMissingMillis() {
     return missingMillis;
@@ -141,8 +148,11 @@ public final class LostWritePage {
       }
       List<RowState> states = new ArrayList<>();
       for (int count = rows.readInt("stateCount"); count > 0; count--) {
+        ByteReader record = new ByteReader(rows.readSizedBytes());
         states.add(
-            RowClockCodec.readRecord(table, row.key(), new ByteReader(rows.readSizedBytes())));
+            readsDroppedColumns
+                ? RowClockCodec.readRecordWithDroppedCells(table, row.key(), record)
+                : RowClockCodec.readRecord(table, row.key(), record));
       }
       if (!table.isDropped() && !states.isEmpty()) {
         rowsByTableId.computeIfAbsent(table.getId(), id -> new ArrayList<>()).add(states);
@@ -162,8 +172,10 @@ public final class LostWritePage {
                 new ConflictDetector(
                     database, table, storedRows, writer, context.toSnapshotContext());
             for (List<RowState> states : rows) {
-              RowState logged = replayChanges(logDetector, states);
-              // The row clock can have a winner that the log lacks.
+              RowState logged =
+                  replayChanges(
+                      logDetector, omitListedDroppedCells(database, table, siteId, states));
+              // The row clock can have a winner that the log lacks, but none of a dropped column.
               RowState rowClock = states.get(0);
               List<Cell> unloggedCells =
                   rowClock.cells().stream()
@@ -171,11 +183,34 @@ public final class LostWritePage {
                       .toList();
               if (!unloggedCells.isEmpty()
                   || !Objects.equals(rowClock.deleteTime(), logged.deleteTime())) {
-                examineChange(clockDetector, logged, rowClock.withCells(unloggedCells));
+                List<Cell> clockedCells =
+                    logged.cells().stream()
+                        .filter(cell -> RowClockCodec.hasClock(table, cell.columnId()))
+                        .toList();
+                examineChange(
+                    clockDetector,
+                    logged.withCells(clockedCells),
+                    rowClock.withCells(unloggedCells));
               }
             }
           }
         });
+  }
+
+  /**
+   * The replay would remove the entry of such a cell if the log lacks its winner, and no row clock
+   * has that winner.
+   */
+  private static List<RowState> omitListedDroppedCells(
+      Database database, Table table, int siteId, List<RowState> states) {
+    List<SiteWrite> listed = new Conflicts(database).listWrites(table, states.get(0).key(), siteId);
+    Predicate<Cell> isKept =
+        cell ->
+            RowClockCodec.hasClock(table, cell.columnId())
+                || listed.stream().noneMatch(write -> write.isSameWrite(cell));
+    return states.stream()
+        .map(state -> state.withCells(state.cells().stream().filter(isKept).toList()))
+        .toList();
   }
 
   /** Examines the logged changes in their order of arrival, and returns their join. */

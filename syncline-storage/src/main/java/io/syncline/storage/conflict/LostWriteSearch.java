@@ -157,6 +157,7 @@ public final class LostWriteSearch {
     hasPeriodEnd |= header.getMaxEpochMillis() >= period.endMillis();
   }
 
+  /** A clock shows no write of a dropped column, so only the log tells whether that had lost. */
   private static boolean isShown(Table table, RowState change, RowState clock) {
     if (change.deleteTime() != null && !change.isVisible() && change.cells().isEmpty()) {
       return !clock.isVisible() && change.deleteTime().equals(clock.deleteTime());
@@ -164,11 +165,6 @@ public final class LostWriteSearch {
     return clock.isVisible()
         && (change.insertTime() == null || change.insertTime().equals(clock.insertTime()))
         && change.cells().stream()
-            .filter(
-                cell ->
-                    table.getLineage().isContinued(cell.columnId())
-                        || (table.isConsumed(cell.columnId())
-                            && table.getLineage().isSource(cell.columnId())))
             .allMatch(
                 cell ->
                     SeenRows.hasTimestamp(clock, cell)
@@ -182,7 +178,20 @@ public final class LostWriteSearch {
           (tableId, change) -> {
             LostWritePage.Row states = statesByRow.get(new RowId(tableId, change.key()));
             if (states != null && !states.history().isEmpty()) {
-              addState(states.history(), change);
+              addState(
+                  states.history(),
+                  change.deleteTime() == null
+                      ? change
+                      : DroppedColumnDeletes.addColumnTimes(
+                          change,
+                          catalog.getTable(tableId),
+                          batch.header().schemaVersion(),
+                          () ->
+                              states.history().stream()
+                                  .skip(1)
+                                  .reduce(
+                                      RowState.ofUpdate(change.key(), List.of()),
+                                      SeenRows::joinTimestamps)));
               limitPageSize();
             }
           });

@@ -11,6 +11,7 @@ import io.syncline.core.value.Value;
 import io.syncline.pages.file.PlanTooLargeException;
 import io.syncline.storage.batch.LateValueFilter;
 import io.syncline.storage.conflict.ConflictDetector;
+import io.syncline.storage.conflict.DroppedColumnDeletes;
 import io.syncline.storage.localtrigger.LocalTriggerListener;
 import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.ForwardingTableWriter;
@@ -128,7 +129,9 @@ public final class ChangeWriter implements AutoCloseable {
 
   /** With {@code checksRows}, it can throw a {@link MissingRowException}. */
   void writeReceivedBatches(List<Batch> batches, boolean checksRows) {
-    foldBatches(batches, changes -> writeReceivedRows(changes, checksRows));
+    DroppedColumnDeletes newerDeletes =
+        new DroppedColumnDeletes(batches, stores.schema, catalog.getVersion());
+    foldBatches(batches, changes -> writeReceivedRows(changes, newerDeletes, checksRows));
   }
 
   /** Records the site's own edits, which the tables already show. */
@@ -145,7 +148,7 @@ public final class ChangeWriter implements AutoCloseable {
   }
 
   public void writeReceivedRows(TableChanges changes) {
-    writeReceivedRows(changes, /* checksRows= */ false);
+    writeReceivedRows(changes, DroppedColumnDeletes.NONE, /* checksRows= */ false);
   }
 
   /**
@@ -182,13 +185,15 @@ public final class ChangeWriter implements AutoCloseable {
     }
   }
 
-  private void writeReceivedRows(TableChanges changes, boolean checksRows) {
+  private void writeReceivedRows(
+      TableChanges changes, DroppedColumnDeletes newerDeletes, boolean checksRows) {
     writeChanges(
         changes,
         tableMerger ->
             changes.forEachRow(
                 (row, unfolded) ->
-                    tableMerger.mergeReceivedRow(row, unfolded, getUnsealedRows(), checksRows)));
+                    tableMerger.mergeReceivedRow(
+                        row, unfolded, getUnsealedRows(), newerDeletes, checksRows)));
   }
 
   private void recomputeGeneratedValues(TableChanges changes) {

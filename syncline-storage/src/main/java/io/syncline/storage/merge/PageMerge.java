@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
@@ -13,6 +14,7 @@ import io.syncline.pages.file.WalInspector;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.LateValueFilter;
+import io.syncline.storage.conflict.DroppedColumnDeletes;
 import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.InternalTable;
 import io.syncline.storage.row.PageInternalRowWriter;
@@ -50,6 +52,7 @@ final class PageMerge {
   private final SpillBuffer buffer;
   private final Catalog catalog;
   private final LateValueFilter lateValues;
+  private final DroppedColumnDeletes newerDeletes;
   private final String changeToken;
   private final Map<String, InternalTable> internalTables;
 
@@ -90,13 +93,18 @@ final class PageMerge {
   }
 
   PageMerge(
-      MergeStores stores, Precondition precondition, DecodedBatches decoded, boolean checksRows) {
+      MergeStores stores,
+      Precondition precondition,
+      List<Batch> batches,
+      DecodedBatches decoded,
+      boolean checksRows) {
     this.checksRows = checksRows;
     this.stores = stores;
     this.decoded = decoded;
     buffer = decoded.getBuffer();
     catalog = precondition.catalog();
     lateValues = new LateValueFilter(catalog.getTables(), stores.schema, stores.siteId);
+    newerDeletes = new DroppedColumnDeletes(batches, stores.schema, catalog.getVersion());
     changeToken = precondition.changeToken();
     reconciledSequence = precondition.reconciledSequence();
     internalTables = InternalTable.readTables(stores.database);
@@ -243,7 +251,8 @@ final class PageMerge {
             if (merger != null) {
               changes.forEachRow(
                   (row, unfolded) ->
-                      merger.mergeReceivedRow(row, unfolded, stores.unsealedRows, checksRows));
+                      merger.mergeReceivedRow(
+                          row, unfolded, stores.unsealedRows, newerDeletes, checksRows));
             }
             synchronized (this) {
               internalRowCount += internalRows.getRowCount() - previousRowCount;

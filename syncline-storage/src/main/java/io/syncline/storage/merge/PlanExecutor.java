@@ -207,7 +207,8 @@ final class PlanExecutor {
     long maxClock = batches.stream().mapToLong(batch -> batch.header().maxClock()).max().orElse(0);
     decoded.selectBatches(stores.selectSubscribed(batches));
     int frameCount =
-        new PageMerge(stores, preparation.precondition, decoded, rows.needsRowCheck(batches))
+        new PageMerge(
+                stores, preparation.precondition, batches, decoded, rows.needsRowCheck(batches))
             .mergeBatches(
                 writers.pageWriter,
                 countAvailableFrames(part),

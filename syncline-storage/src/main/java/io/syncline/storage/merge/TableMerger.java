@@ -11,6 +11,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.MissedEditStore;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.conflict.ConflictDetector;
+import io.syncline.storage.conflict.DroppedColumnDeletes;
 import io.syncline.storage.conflict.ReplacedTimes;
 import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.GarbageCollectionHorizon;
@@ -87,6 +88,7 @@ final class TableMerger implements AutoCloseable {
       RowState change,
       List<RowState> unfoldedChanges,
       UnsealedRows unsealedRows,
+      DroppedColumnDeletes newerDeletes,
       boolean checksRow) {
     RowState clock = clocks.findClock(change.key());
     RowState unsealedEdits = unsealedRows.findEdits(table, change.key());
@@ -96,7 +98,11 @@ final class TableMerger implements AutoCloseable {
             unfoldedChanges, clock, resolution.clock(), unsealedEdits, horizon)) {
       throw new MissingRowException();
     }
-    conflicts.examineReceivedRow(unfoldedChanges, clock, resolution.clock(), unsealedEdits);
+    conflicts.examineReceivedRow(
+        newerDeletes.addColumnTimes(unfoldedChanges, table, clock),
+        clock,
+        resolution.clock(),
+        unsealedEdits);
     writeResolution(change, resolution, clock, unfoldedChanges);
   }
 

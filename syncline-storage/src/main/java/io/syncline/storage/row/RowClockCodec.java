@@ -17,6 +17,7 @@ import io.syncline.core.value.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,7 +148,12 @@ public final class RowClockCodec {
     if (reader.peekByte() < IS_VERSION_2) {
       return new RowClockCodecVersion1(reader).readRecord(table, key);
     }
-    return readVersion2Record(table, key, reader, null);
+    return readVersion2Record(columnId -> hasClock(table, columnId), key, reader, null);
+  }
+
+  /** Unpacks a record of {@link #writeRecord} with the cells of dropped columns. */
+  public static RowState readRecordWithDroppedCells(Table table, RowKey key, ByteReader reader) {
+    return readVersion2Record(columnId -> table.findColumn(columnId) != null, key, reader, null);
   }
 
   /** Like {@link #readRecord}, but large values remain views of {@code record}. */
@@ -155,11 +161,15 @@ public final class RowClockCodec {
     LargeRecordReader reader = new LargeRecordReader(record);
     return reader.getWindow().peekByte() < IS_VERSION_2
         ? readRecord(table, key, new ByteReader(record.readAll()))
-        : readVersion2Record(table, key, reader.getWindow(), reader);
+        : readVersion2Record(
+            columnId -> hasClock(table, columnId), key, reader.getWindow(), reader);
   }
 
   private static RowState readVersion2Record(
-      Table table, RowKey key, ByteReader reader, @Nullable LargeRecordReader largeReader) {
+      IntPredicate columnFilter,
+      RowKey key,
+      ByteReader reader,
+      @Nullable LargeRecordReader largeReader) {
     int flags = reader.readByte();
     RowClockCodec codec = new RowClockCodec((flags & OMITS_REPLACED_TIMES) == 0);
     codec.largeReader = largeReader;
@@ -180,7 +190,7 @@ public final class RowClockCodec {
     }
     List<Cell> cells = new ArrayList<>();
     for (int nextColumnId = 1; reader.hasRemaining(); ) {
-      nextColumnId = codec.readGroup(table, nextColumnId, reader, cells);
+      nextColumnId = codec.readGroup(columnFilter, nextColumnId, reader, cells);
       reader = largeReader == null ? reader : largeReader.getWindow();
     }
     return new RowState(
@@ -196,7 +206,7 @@ public final class RowClockCodec {
   }
 
   /** Returns whether a row clock keeps the cells of {@code columnId}. */
-  static boolean hasClock(Table table, int columnId) {
+  public static boolean hasClock(Table table, int columnId) {
     return isLive(table, columnId) || table.getLineage().isSource(columnId);
   }
 
@@ -291,7 +301,8 @@ public final class RowClockCodec {
   }
 
   /** Adds a group to {@code cells}, and returns the column id that follows it. */
-  private int readGroup(Table table, int nextColumnId, ByteReader reader, List<Cell> cells) {
+  private int readGroup(
+      IntPredicate columnFilter, int nextColumnId, ByteReader reader, List<Cell> cells) {
     int header = reader.readInt("groupHeader");
     int firstColumnId = nextColumnId + (header >> GROUP_FLAG_BITS);
     int cellCount =
@@ -307,7 +318,7 @@ public final class RowClockCodec {
     Timestamp cellReplacedTime = timeSource == INSERT_TIMES ? insertReplacedTime : replacedTime;
     for (int columnId = firstColumnId; columnId < firstColumnId + cellCount; columnId++) {
       Value value = (header & HAS_VALUES) != 0 ? readValue(reader) : null;
-      if (hasClock(table, columnId)) {
+      if (columnFilter.test(columnId)) {
         cells.add(new Cell(columnId, cellTime, value, cellReplacedTime));
       }
     }

@@ -81,6 +81,11 @@ final class ComparisonConnection implements Link.Listener {
     return link.getPeer();
   }
 
+  /** Returns whether the release of the depot has {@code level}, once the depot has replied. */
+  boolean supportsLevel(FeatureLevel level) {
+    return link.getPeerVersion().supportsLevel(level);
+  }
+
   /**
    * Sends the request that {@code reader} creates for the depot's collected clock, and completes
    * with it and its reply. Fails with {@link PostponedException} if the depot does not answer it.

@@ -161,6 +161,9 @@ final class LostWriteFetcher {
         .thenCompose(
             reply -> {
               LostWritePage page = new LostWritePage(reply.getHistory().toByteArray());
+              if (!source.supportsLevel(FeatureLevel.LEVEL_5)) {
+                page.ignoreDroppedColumns();
+              }
               return runTransaction(
                       replica -> {
                         BatchArrivals.storeArrivals(replica, reply.getArrivalsList());
