@@ -9,6 +9,6 @@
 - **Wrong guesses.** A first fix searched only the columns whose clocks stay, and so missed moved ones. Removing the search's filter alone would have listed rcd7's false conflict after each lost file. A second search, of a log without the winner, would have removed the entry, so listed cells are not replayed.
 - **Rejected on paper.** Comparing the DELETE's time with that of the publication: it would hide a real conflict between two pinned sites.
 - **Not changed.** A depot on 0.4.0 does not find these writes. A site that lacks the migration when it merges the DELETE still lists it.
-  The tester also saw a `missed_migration` entry that only its author had go missing with the file. That has no script, and was not examined.
+  The tester also saw a `missed_migration` entry that only its author had go missing with the file. A script with one uncorrected file did not reproduce that.
 - **Cost.** The search also returns each row in which the site wrote a dropped column. No format changes. Not measured.
 - **Tests.** `DroppedColumnConflictTest`, `corrections/lost_file_omits_conflict_of_corrected_column.py`, `corrections/lost_file_omits_conflict_of_moved_column.py`, `pins/pinned_site_lists_dropped_column_as_conflict.py`.

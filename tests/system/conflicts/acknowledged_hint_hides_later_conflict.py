@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_equal, run_scenario
+from fleet import Fleet, run_scenario
 
 SCHEMA_SQL = "CREATE TABLE line(id INTEGER PRIMARY KEY, part TEXT); INSERT INTO line VALUES (1, 'valve');"
 
