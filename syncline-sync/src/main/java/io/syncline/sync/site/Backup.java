@@ -13,6 +13,7 @@ import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.integrity.TableCheck;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.rebuild.LogReplay;
 import io.syncline.storage.salvage.DeferredEditMarker;
@@ -148,6 +149,9 @@ public final class Backup {
     Files.copy(layout.getIdentityFile(), previous.getIdentityFile());
     keepSignedRecords(previous, staged, clock);
     try (Replica replica = Replica.open(staged.getDatabaseFile(), clock)) {
+      if (isOnlyLogReadable(previous) && !tryKeepLog(previous, staged, replica)) {
+        replaced.losses().add("the edits since the backup that only log.db has");
+      }
       if (DatabaseFiles.hasContent(previous.getDatabaseFile())) {
         replaced
             .losses()
@@ -158,9 +162,9 @@ public final class Backup {
                     replacement.getScratchDirectory(),
                     hash -> findResidualBlock(previous, hash, clock),
                     target -> replayLog(previous, staged, target)));
-        FileWarnings.recordReplacementLosses(
-            replica.getDatabase(), replaced.directory(), replaced.losses(), clock.getEpochMillis());
       }
+      FileWarnings.recordReplacementLosses(
+          replica.getDatabase(), replaced.directory(), replaced.losses(), clock.getEpochMillis());
       replica.getOutbox().tryRecordClockSample(); // It must follow the edits of both files.
     }
     if (!Files.exists(staged.getLogFile())) {
@@ -186,6 +190,67 @@ public final class Backup {
   }
 
   /**
+   * Returns whether {@code site} is a depot whose log can have the last readable copy of an edit
+   * that it has acknowledged. From an intact {@code data.db}, export and recover take such edits.
+   */
+  private static boolean isOnlyLogReadable(SiteLayout site) {
+    CredentialsFile identity = CredentialsFile.read(site.getIdentityFile());
+    return identity.credentials().certificate().identity().role().isDepot()
+        && DatabaseFiles.hasContent(site.getLogFile())
+        && !isIntact(site.getDatabaseFile());
+  }
+
+  private static boolean isIntact(Path file) {
+    try {
+      return DatabaseFiles.hasContent(file) && CorruptReplica.findDefect(file).isEmpty();
+    } catch (StorageException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Gives {@code staged} the {@code previous} log, from which the depot merges when it starts.
+   * Returns false if it lacks entries of that log afterwards: the log is damaged, does not continue
+   * {@code restored}, or can depend on publications that the restore does not keep.
+   */
+  private static boolean tryKeepLog(SiteLayout previous, SiteLayout staged, Replica restored) {
+    Clock clock = restored.getSchema().getClock();
+    if (!isIntact(previous.getLogFile())) {
+      return false;
+    }
+    try (StreamLog log = StreamLog.open(previous.getLogFile(), clock);
+        StreamLog stagedLog = StreamLog.open(staged.getLogFile(), clock)) {
+      VersionVector heads = log.getHeads();
+      VersionVector applied = new VersionVector(restored.getAppliedVector());
+      if (stagedLog.getHeads().covers(heads)) {
+        return true;
+      } else if (!heads.covers(stagedLog.getHeads())
+          || !applied.listMissing(heads).stream().allMatch(log::containsInterval)
+          || !readChainHash(previous, clock).equals(readChainHash(staged, clock))) {
+        return false;
+      }
+    } catch (SynclineException e) {
+      return false;
+    }
+    copyLog(previous, staged);
+    return true;
+  }
+
+  private static Hash readChainHash(SiteLayout site, Clock clock) {
+    CredentialsFile identity = CredentialsFile.read(site.getIdentityFile());
+    try (ControlStore store = ControlStore.open(site.getControlFile(), identity, clock)) {
+      return store.refreshView().getChainHash();
+    }
+  }
+
+  private static void copyLog(SiteLayout previous, SiteLayout staged) {
+    DatabaseFiles.deleteDatabase(staged.getLogFile());
+    try (Database log = Database.openReadOnly(previous.getLogFile())) {
+      DatabaseFiles.copyPages(log, staged.getLogFile());
+    }
+  }
+
+  /**
    * Merges a device's {@code previous} log into {@code target}, and keeps that log for relaying.
    */
   private static void replayLog(SiteLayout previous, SiteLayout staged, Replica target) {
@@ -197,10 +262,7 @@ public final class Backup {
       LogReplay replay = Site.createLogReplay(previous, site.getControlStore(), clock);
       replay.mergeLog(target);
       if (replay.hasMerged()) {
-        DatabaseFiles.deleteDatabase(staged.getLogFile());
-        try (Database log = Database.openReadOnly(previous.getLogFile())) {
-          DatabaseFiles.copyPages(log, staged.getLogFile());
-        }
+        copyLog(previous, staged);
       }
     }
   }
