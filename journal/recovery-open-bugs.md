@@ -49,7 +49,6 @@ That a snapshot's damaged value can replace an intact one (rec53) is of the same
 | rec52, offline | The row clocks of a depot, which [only an online laptop gets](bugs/rec52-replay-replaces-collected-value.md). Every value that was never edited looks the same, so a refusal would stop nearly every old script on a laptop |
 | rec56 | For a branch that the author [regains over 64 batches late](bugs/rec56-abandoned-branch-is-skipped.md), evidence that tells its end from a duplicate that was applied again. Linking to the latter [blocks subscribed laptops](bugs/restored-author-blocks-subscribed-laptop.md) |
 | rec57 | A replica at the pinned version with exactly the edits that fit it. A base has only those from before the migration |
-| rec58 | A request that says that it is overdue, which a depot then queues, and a pass that is shorter than four days. A laptop that returns after weeks is overdue too, so in a storm all would compare their whole replicas on one core of the depot. Serving a site after an hour of postponements would bound the delay, but not at four days |
 
 ## Admitted limits that name what they cannot keep
 

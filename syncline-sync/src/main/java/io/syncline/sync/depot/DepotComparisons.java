@@ -118,7 +118,7 @@ final class DepotComparisons {
   /** Returns the connected neighbors, each first in turn; empty while the depot has other work. */
   private Optional<List<Address>> choosePeers() {
     Gossip gossip = depot.getGossip();
-    if (server.isBusy()
+    if (server.isBusy(comparer.isUrgent())
         || gossip.isIsolated()
         || depot.getReadiness().getUnavailableReason() != null) {
       return Optional.empty();

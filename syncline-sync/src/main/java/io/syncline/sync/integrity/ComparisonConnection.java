@@ -42,6 +42,7 @@ final class ComparisonConnection implements Link.Listener {
   private ByteString fragments = ByteString.EMPTY;
   private long collectedClock;
   private boolean awaitsMerge;
+  private boolean isUrgent;
   private int waitingHeartbeatCount;
 
   ComparisonConnection(NodeServices services, Address address) {
@@ -74,6 +75,11 @@ final class ComparisonConnection implements Link.Listener {
   /** Sets whether the depot merges the edits that this site has applied before it answers. */
   void setAwaitsMerge(boolean value) {
     awaitsMerge = value;
+  }
+
+  /** Sets whether the depot answers also while it serves many rounds. */
+  void setUrgent(boolean value) {
+    isUrgent = value;
   }
 
   /** Returns the depot, once it has replied. */
@@ -156,7 +162,11 @@ final class ComparisonConnection implements Link.Listener {
   private void sendFrames(ComparisonRequest request) {
 
     ComparisonRequest sent =
-        request.toBuilder().setAcceptsFragments(true).setAwaitsMerge(awaitsMerge).build();
+        request.toBuilder()
+            .setAcceptsFragments(true)
+            .setAwaitsMerge(awaitsMerge)
+            .setIsUrgent(isUrgent)
+            .build();
     if (!ComparisonMessages.exceedsFrame(sent)) {
       sendFrame(sent);
     } else {

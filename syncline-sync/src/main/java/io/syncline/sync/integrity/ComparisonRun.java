@@ -41,6 +41,7 @@ final class ComparisonRun {
   private final StructureCheck structure;
   private final Resolution resolution;
   private final boolean awaitsMerge;
+  private final boolean isUrgent;
   private final List<Address> depots;
   private final PendingRanges pendingRanges;
   private final RepairedRows repairedRows;
@@ -69,6 +70,7 @@ final class ComparisonRun {
     this.schedule = schedule;
     this.resolution = resolution;
     this.awaitsMerge = awaitsMerge;
+    isUrgent = schedule.isUrgent();
     structure = new StructureCheck(services, reader);
     this.pendingRanges = pendingRanges;
     this.repairedRows = repairedRows;
@@ -276,6 +278,7 @@ final class ComparisonRun {
     ComparisonConnection connection =
         connections.computeIfAbsent(address, unused -> new ComparisonConnection(services, address));
     connection.setAwaitsMerge(awaitsMerge);
+    connection.setUrgent(isUrgent);
     return connection;
   }
 }

@@ -121,6 +121,11 @@ final class ComparisonSchedule {
     return isFullPassDue || getLagMillis() >= toMillis(LocalPart.MAX_BYTES);
   }
 
+  /** Returns whether some rows were last compared longer ago than a pass takes. */
+  synchronized boolean isUrgent() {
+    return getLagMillis() >= Math.min(PASS_MILLIS, toMillis(LocalPart.MAX_BYTES));
+  }
+
   synchronized boolean isFullPassDue() {
     return isFullPassDue;
   }

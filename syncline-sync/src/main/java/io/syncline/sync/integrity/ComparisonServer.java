@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A depot's side of content comparisons and history queries. All requests share one worker, so they
- * take at most one core. Comparisons are postponed while devices reconnect. Confined to the event
- * loop.
+ * take at most one core. Comparisons that are not urgent are postponed while devices reconnect.
+ * Confined to the event loop.
  */
 public final class ComparisonServer {
   private static final int MAX_ROUND_COUNT = 2;
@@ -99,8 +99,8 @@ public final class ComparisonServer {
   }
 
   /** Returns whether the depot should neither answer nor start a comparison now. */
-  public boolean isBusy() {
-    return roundCount.getAsLong() > MAX_ROUND_COUNT
+  public boolean isBusy(boolean isUrgent) {
+    return (!isUrgent && roundCount.getAsLong() > MAX_ROUND_COUNT)
         || queuedRequestCount >= MAX_QUEUED_REQUEST_COUNT;
   }
 
@@ -287,7 +287,7 @@ public final class ComparisonServer {
 
   private CompletableFuture<ComparisonReply> answerRequest(
       SiteIdentity peer, VersionedRequest request) {
-    if (isBusy()) {
+    if (isBusy(request.message().getIsUrgent())) {
       return CompletableFuture.completedFuture(
           ComparisonReply.newBuilder().setPostponement("the depot is busy").build());
     }

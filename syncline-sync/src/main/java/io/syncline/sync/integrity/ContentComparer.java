@@ -108,6 +108,11 @@ public final class ContentComparer {
     }
   }
 
+  /** Returns whether some rows were last compared longer ago than a pass takes. */
+  public boolean isUrgent() {
+    return schedule.isUrgent();
+  }
+
   /** Makes later runs compare each part with {@code depots} too, however late those answer. */
   public void setRequiredDepots(List<Address> depots) {
     requiredDepots = depots;
