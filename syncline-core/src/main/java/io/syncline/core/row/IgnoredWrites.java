@@ -43,8 +43,11 @@ public final class IgnoredWrites {
 
   /** Receives the writes whose listing must change. */
   public interface Listener {
-    /** {@code isIgnored} is false for a write that was ignored, and now takes effect. */
-    void onWrite(RowState row, Cell write, boolean isIgnored);
+    /**
+     * @param isIgnored false for a write that was ignored, and now takes effect
+     * @param isNew whether the row lacked the write before the change
+     */
+    void onWrite(RowState row, Cell write, boolean isIgnored, boolean isNew);
   }
 
   public IgnoredWrites(Table table, DerivationEvaluator evaluator) {
@@ -67,7 +70,9 @@ public final class IgnoredWrites {
       Listener listener) {
     for (Cell write : change.cells()) {
       if (isExaminedAuthor.test(write.timestamp().siteId()) && isIgnored(merged, write)) {
-        listener.onWrite(merged, write, true);
+        Cell known = previous == null ? null : previous.findCell(write.columnId());
+        boolean isNew = known == null || !known.timestamp().equals(write.timestamp());
+        listener.onWrite(merged, write, /* isIgnored= */ true, isNew);
       }
     }
     if (previous == null) {
@@ -83,7 +88,7 @@ public final class IgnoredWrites {
       }
       boolean isIgnored = isIgnored(merged, write);
       if (isIgnored != isIgnored(previous, write) && (isIgnored || !failsOn(merged, write))) {
-        listener.onWrite(merged, write, isIgnored);
+        listener.onWrite(merged, write, isIgnored, /* isNew= */ false);
       }
     }
   }

@@ -20,6 +20,7 @@ import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,6 +36,9 @@ import java.util.stream.IntStream;
 public final class DiscardedWriteStore {
   /** The metadata entry of {@link #recordLogLoss} and {@link #listAllAuthors}. */
   public static final String LOG_LOSS_CLOCK = "log_loss_clock";
+
+  /** With a version: headquarters had every edit of that migration's dry run when it applied it. */
+  private static final String HAS_DRY_RUN_EDITS_PREFIX = "has_dry_run_edits:";
 
   private final Database database;
   private final DroppedValues store;
@@ -74,6 +78,9 @@ public final class DiscardedWriteStore {
     if (effects.appliedClocks().isEmpty()) {
       return; // The migration discards nothing, or its format does not tell which edits are late.
     }
+    if (siteId == Migration.AUTHOR_SITE_ID && hasDryRunEdits(effects)) {
+      new Metadata(database).setValue(HAS_DRY_RUN_EDITS_PREFIX + migration.getVersion(), 1);
+    }
     List<Batch> lateBatches =
         new SealedBatches(database)
             .listBatches(0, Integer.MAX_VALUE).stream()
@@ -100,6 +107,24 @@ public final class DiscardedWriteStore {
     }
   }
 
+  /** A restored headquarters can apply a migration before it has regained those edits. */
+  private boolean hasDryRunEdits(ResidualEffects effects) {
+    Map<Integer, Long> maxClocks = new AppliedBatches(database).getMaxClocks();
+    return effects.appliedClocks().entrySet().stream()
+        .filter(entry -> !Migration.isReservedSiteId(entry.getKey()))
+        .allMatch(entry -> maxClocks.getOrDefault(entry.getKey(), 0L) >= entry.getValue());
+  }
+
+  /**
+   * Returns whether a write that this site merges for the first time is late whatever its clock,
+   * which can be lower if it comes from a restored or cloned copy of its author.
+   */
+  private boolean followsDryRun(Migration migration, Timestamp time) {
+    return siteId == Migration.AUTHOR_SITE_ID
+        && !Migration.isReservedSiteId(time.siteId())
+        && new Metadata(database).getLong(HAS_DRY_RUN_EDITS_PREFIX + migration.getVersion()) != 0;
+  }
+
   /**
    * Returns whether the site has applied a late batch of its own besides {@code sealedBatches}: one
    * that it has regained after a restore, or has deleted.
@@ -117,13 +142,22 @@ public final class DiscardedWriteStore {
                         && !sealedHashes.contains(head.hash())));
   }
 
-  /** Lists {@code write} of {@code row} if it is late and a transform ignores it, or unlists it. */
+  /**
+   * Lists {@code write} of {@code row} if it is late and a transform ignores it, or unlists it.
+   *
+   * @param isNew whether the row lacked the write before this merge
+   */
   public void recordWrite(
-      SchemaHistory history, Table table, RowState row, Cell write, boolean isIgnored) {
+      SchemaHistory history,
+      Table table,
+      RowState row,
+      Cell write,
+      boolean isIgnored,
+      boolean isNew) {
     Migration migration =
         history.findMigration(table.getColumn(write.columnId()).droppedVersion()).orElseThrow();
     Timestamp time = write.timestamp();
-    if (!isLate(migration, time)) {
+    if (!isLate(migration, time) && !(isNew && followsDryRun(migration, time))) {
       return;
     }
     if (isIgnored) {

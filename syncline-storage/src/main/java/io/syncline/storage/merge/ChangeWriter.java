@@ -257,10 +257,11 @@ public final class ChangeWriter implements AutoCloseable {
                   runOrDefer(
                       () -> stores.missed.recordFailure(table, column, row),
                       row.estimateHeapBytes()),
-              (row, write, isIgnored) ->
+              (row, write, isIgnored, isNew) ->
                   runOrDefer(
                       () ->
-                          stores.discarded.recordWrite(stores.schema, table, row, write, isIgnored),
+                          stores.discarded.recordWrite(
+                              stores.schema, table, row, write, isIgnored, isNew),
                       row.estimateHeapBytes()),
               conflictContext);
     }

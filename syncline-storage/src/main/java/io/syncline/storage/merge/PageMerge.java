@@ -291,9 +291,11 @@ final class PageMerge {
         listener,
         internalRows,
         (column, row) -> deferredSql.add(() -> stores.missed.recordFailure(table, column, row)),
-        (row, write, isIgnored) ->
+        (row, write, isIgnored, isNew) ->
             deferredSql.add(
-                () -> stores.discarded.recordWrite(stores.schema, table, row, write, isIgnored)),
+                () ->
+                    stores.discarded.recordWrite(
+                        stores.schema, table, row, write, isIgnored, isNew)),
         stores.getConflictContext());
   }
 
