@@ -44,6 +44,8 @@ public final class IgnoredWrites {
   /** Receives the writes whose listing must change. */
   public interface Listener {
     /**
+     * Receives one write of {@code row}.
+     *
      * @param isIgnored false for a write that was ignored, and now takes effect
      * @param isNew whether the row lacked the write before the change
      */
