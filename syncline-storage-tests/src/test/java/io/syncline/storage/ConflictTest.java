@@ -110,6 +110,8 @@ class ConflictTest {
         "BEGIN UPDATE job SET note = date('now', 'start of month')",
         "BEGIN UPDATE job SET note = CURRENT_DATE WHERE state = 'done'",
         "WHEN new.state = 'done' BEGIN UPDATE job SET note = CURRENT_DATE",
+        "BEGIN UPDATE job SET note = unixepoch() + 86400",
+        "WHEN old.state IS NULL AND new.state NOT NULL BEGIN UPDATE job SET note = CURRENT_DATE",
         "WHEN new.state NOT NULL BEGIN UPDATE job SET note = CURRENT_DATE"
       })
   void listsValueOfColumnThatTriggerSetsToTimeOfEvent(String triggerSql) {

@@ -93,7 +93,7 @@ final class TimeColumns {
         && expression.stream()
             .noneMatch(
                 token ->
-                    token.matchesAny(".", "FROM", "CASE", "IIF")
+                    token.matchesAny(".", "FROM", "CASE", "IIF", "+", "||")
                         || OFFSET_MODIFIER.matcher(token.text()).matches()
                         || table.getLiveColumns().stream()
                             .anyMatch(

@@ -16,10 +16,19 @@ import java.util.stream.IntStream;
 public final class TimeTriggerRules {
   private TimeTriggerRules() {}
 
-  /** Returns whether the WHEN {@code condition} selects particular values of the row. */
+  /** Returns whether the WHEN {@code condition} does more than compare old values with new ones. */
   public static boolean selectsEvent(List<Token> condition) {
-    return !listRowColumns(condition, "old").equals(listRowColumns(condition, "new"))
-        || comparesWithLiteral(condition);
+    int startIndex = 0;
+    for (int index = 0; index <= condition.size(); index++) {
+      if (index == condition.size() || condition.get(index).matchesAny("AND", "OR")) {
+        List<Token> term = condition.subList(startIndex, index);
+        if (!listRowColumns(term, "old").equals(listRowColumns(term, "new"))) {
+          return true;
+        }
+        startIndex = index + 1;
+      }
+    }
+    return comparesWithLiteral(condition);
   }
 
   public static boolean comparesWithLiteral(List<Token> tokens) {
