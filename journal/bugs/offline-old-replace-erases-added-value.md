@@ -15,6 +15,9 @@ Merges already accept such an INSERT from an older version. `BatchValidator` now
 | Seal it at the application's version | A transaction that also writes an added column would need two versions in one batch, and the batch would precede the horizon |
 | Send the value with its previous time | That time can precede the horizon, and the old laptop would list a write that it never made |
 
+An independent, model-run test of this fix found that `BatchRecovery` wrote the omitted columns again when it recovered a damaged batch (fcl3). It now omits them too (`pins/recovered_old_replace_erases_added_value.py`).
+By reading, `BatchReconstruction` still writes them for an INSERT that it rebuilds from a snapshot; no test shows that.
+
 **Still open.** The INSERT carries the columns as before in these cases:
 
 - Below feature level 5, because a depot of release 0.4.0 rejects the push.

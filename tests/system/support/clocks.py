@@ -110,6 +110,14 @@ class MachineClocks(FaketimeClocks):
     def report_synchronized_time(self, site: str) -> None:
         (self.fleet.root / f"clocks.synchronized.{self.get_machine_index(site)}").touch()
 
+    def report_offline_ntpd(self, site: str, is_reported: bool) -> None:
+        """Report the kernel state that ntpd sets at its start, before any server has answered."""
+        path = self.fleet.root / f"clocks.offline_ntpd.{self.get_machine_index(site)}"
+        if is_reported:
+            path.touch()
+        else:
+            path.unlink(missing_ok=True)
+
     def report_virtual_machine(self, site: str) -> None:
         self.state[1024 + self.get_machine_index(site)] = 1
 

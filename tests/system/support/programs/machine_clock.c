@@ -67,9 +67,15 @@ int gettimeofday(struct timeval *result, void *time_zone) {
   return 0;
 }
 
-/* Reports only the maximum error, by the file that the substitute for timedatectl tests too. */
+/* Reports the maximum error, by the file that the substitute for timedatectl tests too. */
 int adjtimex(struct timex *result) {
   char path[4096];
+  snprintf(path, sizeof path, "%s.offline_ntpd.%d", getenv("CLOCK_FILE"), machine_index);
+  if (access(path, F_OK) == 0) { /* At its start, ntpd passes 16 seconds as microseconds. */
+    result->maxerror = result->esterror = 16;
+    result->status = STA_PLL | STA_UNSYNC;
+    return TIME_ERROR;
+  }
   snprintf(path, sizeof path, "%s.synchronized.%d", getenv("CLOCK_FILE"), machine_index);
   result->maxerror = access(path, F_OK) == 0 ? 0 : 16000000;
   return result->maxerror == 0 ? TIME_OK : TIME_ERROR;

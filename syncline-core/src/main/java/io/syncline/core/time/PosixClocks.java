@@ -12,7 +12,10 @@ final class PosixClocks {
   static final int MAC_MONOTONIC_ID = 6;
   private static final int MONOTONIC_RAW_ID = 4;
 
-  /** At least the size of {@code struct timex}, whose fourth word is {@code maxerror}. */
+  /**
+   * At least the size of {@code struct timex}, whose fourth and fifth words are {@code maxerror}
+   * and {@code esterror}.
+   */
   private static final long TIMEX_BYTE_COUNT = 256;
 
   /** Linux sets {@code maxerror} to this value at each step, and only a time service lowers it. */
@@ -20,6 +23,9 @@ final class PosixClocks {
 
   /** Linux adds this to {@code maxerror} in each second, except during a sleep. */
   private static final long ERROR_MICROS_PER_SECOND = 500;
+
+  /** At its start ntpd sets both errors to this value, before any server has answered. */
+  private static final long NTPD_INITIAL_ERROR_MICROS = 16;
 
   private PosixClocks() {}
 
@@ -45,7 +51,10 @@ final class PosixClocks {
       int state =
           NativeLibrary.getProcess().getFunction("adjtimex").invokeInt(new Object[] {timex});
       long maxErrorMicros = timex.getNativeLong(3L * NativeLong.SIZE).longValue();
-      return state >= 0 && maxErrorMicros < UNSYNCHRONIZED_ERROR_MICROS
+      long estimatedErrorMicros = timex.getNativeLong(4L * NativeLong.SIZE).longValue();
+      return state >= 0
+              && maxErrorMicros < UNSYNCHRONIZED_ERROR_MICROS
+              && estimatedErrorMicros != NTPD_INITIAL_ERROR_MICROS
           ? OptionalLong.of((maxErrorMicros / ERROR_MICROS_PER_SECOND + 1) * 1000)
           : OptionalLong.empty();
     } catch (LinkageError | RuntimeException e) {

@@ -65,7 +65,9 @@ final class BatchRecovery {
       try (TableRows rows = new TableRows(copy.getDatabase(), table)) {
         new RowClocks(copy.getDatabase())
             .forEachClockOfAuthor(
-                table, schema.getSiteId(), clock -> addEdits(table, rows, clock, builder));
+                table,
+                schema.getSiteId(),
+                clock -> addEdits(table, rows, clock, builder, isLevel5));
       }
     }
     List<Batch> batches =
@@ -75,7 +77,8 @@ final class BatchRecovery {
     return batches;
   }
 
-  private void addEdits(Table table, TableRows rows, RowState clock, GroupBuilder builder) {
+  private void addEdits(
+      Table table, TableRows rows, RowState clock, GroupBuilder builder, boolean isLevel5) {
     Timestamp deleteTime = clock.deleteTime();
     if (deleteTime != null && isSelected(deleteTime)) {
       builder.addEdit(table.getId(), RowState.ofDelete(clock.key(), deleteTime));
@@ -93,7 +96,13 @@ final class BatchRecovery {
     List<Cell> cells = new ArrayList<>();
     for (Column column : table.getCellColumns()) {
       Value value = valueIterator.next();
-      // An INSERT has every column, also one that another site has overwritten.
+      // An INSERT has each column that it wrote, also one that another site has overwritten.
+      Cell stored = row.findCell(column.id());
+      boolean isOmitted =
+          isLevel5
+              && table.canInsertOmit(column)
+              && (stored == null
+                  || insertTime.filter(time -> time.isAfter(stored.timestamp())).isPresent());
       row.cells().stream()
           .filter(
               cell ->
@@ -103,7 +112,7 @@ final class BatchRecovery {
           .map(Cell::timestamp)
           .filter(this::isSelected)
           .max(Comparator.naturalOrder())
-          .or(() -> insertTime)
+          .or(() -> isOmitted ? Optional.empty() : insertTime)
           .ifPresent(time -> cells.add(new Cell(column.id(), time, value)));
     }
     if (insertTime.isPresent() || !cells.isEmpty()) {
