@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -33,15 +34,34 @@ import java.util.function.Function;
  *   <li>A DELETE, which a late DELETE replaces if that is dated later.
  *   <li>A cell that precedes a late INSERT of its row. A correction's DELETE must follow that
  *       INSERT, so it erases the cell.
+ *   <li>A {@link Reinsertion}, whose replaced time the next INSERT of its row overwrites.
  * </ul>
  */
 public final class MaskedWrites {
+  private static final int REINSERTION_COLUMN_ID = -2;
   private static final int LATE_INSERT_COLUMN_ID = -1;
   private static final int DELETE_COLUMN_ID = 0;
   private static final String PURGED_CLOCK_NAME = "masked_write_purged_clock";
   private static final String REFILL_NAME = "masked_write_refill";
 
   private final Database database;
+
+  /**
+   * An INSERT at {@code clock} whose author had seen a correction's INSERT or DELETE of its row.
+   */
+  public record Reinsertion(long clock, Timestamp replacedTime) {
+    /** Returns empty if {@code row} has no such INSERT. */
+    public static Optional<Reinsertion> findIn(RowState row) {
+      Timestamp time = row.insertTime();
+      int replacedSiteId = row.insertReplacedTime().siteId();
+      return time != null
+              && !Migration.isReservedSiteId(time.siteId())
+              && Migration.isReservedSiteId(replacedSiteId)
+              && replacedSiteId != Migration.RESIDUAL_SITE_ID
+          ? Optional.of(new Reinsertion(time.clock(), row.insertReplacedTime()))
+          : Optional.empty();
+    }
+  }
 
   public MaskedWrites(Database database) {
     this.database = database;
@@ -213,6 +233,7 @@ public final class MaskedWrites {
     }
     batch.forEachRow(
         (tableId, row) -> {
+          Reinsertion.findIn(row).ifPresent(found -> insertReinsertion(tableId, row.key(), found));
           Boolean hasLateInserts = hasLateInsertsByTableId.get(tableId);
           if (hasLateInserts != null) {
             recordNewWrites(tableId, row, hasLateInserts);
@@ -256,6 +277,17 @@ public final class MaskedWrites {
     }
   }
 
+  private void insertReinsertion(int tableId, RowKey key, Reinsertion reinsertion) {
+    Timestamp replacedTime = reinsertion.replacedTime();
+    insertWrite(
+        tableId,
+        key,
+        new Cell(
+            REINSERTION_COLUMN_ID,
+            new Timestamp(reinsertion.clock(), replacedTime.siteId()),
+            Value.ofInteger(replacedTime.clock())));
+  }
+
   private void insertWrite(int tableId, RowKey key, Cell cell) {
     database.execute(
         "INSERT OR IGNORE INTO _syncline_masked_write VALUES (?, ?, ?, ?, ?, ?)",
@@ -274,6 +306,15 @@ public final class MaskedWrites {
         row -> new Timestamp(row.getLong(0), row.getInt(1)),
         tableId,
         DELETE_COLUMN_ID,
+        key.getBytes());
+  }
+
+  public List<Reinsertion> listReinsertions(int tableId, RowKey key) {
+    return database.queryList(
+        "SELECT clock, value, site_id FROM _syncline_masked_write WHERE table_id = ? AND column_id = ? AND row_key = ?",
+        row -> new Reinsertion(row.getLong(0), new Timestamp(row.getLong(1), row.getInt(2))),
+        tableId,
+        REINSERTION_COLUMN_ID,
         key.getBytes());
   }
 
