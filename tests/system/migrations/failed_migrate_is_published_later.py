@@ -34,9 +34,11 @@ def kill_voter_at_acceptance(fleet: Fleet) -> subprocess.Popen[bytes]:
     )
 
     def is_traced() -> bool:
-        return all(
-            "TracerPid:\t0" not in path.read_text() for path in Path(f"/proc/{process_id}").glob("task/*/status")
-        )
+        try:
+            statuses = [path.read_text() for path in Path(f"/proc/{process_id}").glob("task/*/status")]
+        except (FileNotFoundError, ProcessLookupError):  # A thread has exited during the scan.
+            return False
+        return all("TracerPid:\t0" not in status for status in statuses)
 
     wait_until(is_traced, "strace has attached to north")
     return tracer
