@@ -6,7 +6,6 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.pages.sqlite.StorageException;
-import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.MissedEditStore;
@@ -145,7 +144,7 @@ public final class ShadowFiles {
       return Optional.of(
           new LateEditQueue(shadow).findGeneration(migration.getVersion()).orElse(0L));
     } catch (StorageException e) {
-      if (isDamaged(migration)) {
+      if (isDamaged(getFile(migration), e::isCorrupt)) {
         return Optional.empty();
       }
       throw e;
@@ -153,22 +152,17 @@ public final class ShadowFiles {
   }
 
   /**
-   * Returns false if the file is intact or unreadable. SQLite reports a failed read as corruption.
+   * Returns whether {@code file} has no schema or {@code hasDefect}, and false if it is unreadable.
+   * SQLite reports a failed read as corruption.
    */
-  public boolean isDamaged(Migration migration) {
-    return isDamaged(getFile(migration));
-  }
-
-  /** Like {@link #isDamaged(Migration)}, for a shadow or its copy in {@code file}. */
-  public static boolean isDamaged(Path file) {
+  public static boolean isDamaged(Path file, BooleanSupplier hasDefect) {
     try (InputStream input = Files.newInputStream(file)) {
       input.transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
       return false;
     }
     try (Database shadow = Database.openReadOnly(file)) {
-      return shadow.queryLong("SELECT 1 FROM sqlite_schema") == 0
-          || CorruptReplica.findDefect(file).isPresent();
+      return shadow.queryLong("SELECT 1 FROM sqlite_schema") == 0 || hasDefect.getAsBoolean();
     } catch (StorageException e) {
       return e.isCorrupt();
     }

@@ -2,6 +2,7 @@ package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
+import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.migration.ShadowFiles;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.snapshot.TransferProgress;
@@ -34,7 +35,7 @@ final class ShadowEntries {
       } catch (NoSuchFileException e) {
         continue; // The shadow has just expired.
       }
-      if (ShadowFiles.isDamaged(copy)) {
+      if (CorruptReplica.isDamagedShadow(copy)) {
         throw new SynclineException(
             Text.format(
                 "no backup was written, because %s is corrupt; 'syncline restore' replaces it from a backup that has it. Without one, delete it: late edits of that migration are then listed instead of corrected",
