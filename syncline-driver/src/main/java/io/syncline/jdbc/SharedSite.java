@@ -174,8 +174,9 @@ final class SharedSite {
     PinFile.confirmPin(replica);
     if (schema.getVersion() < schema.findCompatibleVersion(version)) {
       try (Site site = Site.open(directory, key.clock)) {
-        site.applyMigrations(replica);
+        site.installMigrations(replica);
       }
+      replica.applyPendingMigrations();
       MergeResult result;
       do {
         result = replica.replayBatches();

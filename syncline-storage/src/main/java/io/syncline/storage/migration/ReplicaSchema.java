@@ -277,6 +277,7 @@ public final class ReplicaSchema implements SchemaHistory {
     PinOverride.permitWrites(database);
     state.setFailure(null);
     new CorrectionWaitStore(database).clearWait();
+    new CorrectionWaitStore(database).clearUnpulledVersion();
     new StagedEdits(database).deleteThrough(Integer.MAX_VALUE);
     MigrationDefinedLocalObjects.clearTables(database, getCatalog());
   }

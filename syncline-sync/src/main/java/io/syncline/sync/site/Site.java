@@ -11,6 +11,7 @@ import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
+import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.migration.ReplicaSchema;
@@ -217,10 +218,32 @@ public final class Site implements AutoCloseable {
     }
   }
 
-  /** Installs the published migrations in {@code replica}, and applies them up to its pin. */
+  /**
+   * Installs the published migrations in {@code replica}, and applies them up to its pin. They
+   * await no pull.
+   */
   public void applyMigrations(Replica replica) {
     installMigrations(replica);
+    new CorrectionWaitStore(replica.getDatabase()).clearUnpulledVersion();
     replica.applyPendingMigrations();
+  }
+
+  /**
+   * Like {@link #installMigrations(Replica)}. On a device, a new corrected migration then awaits
+   * the edits that preceded it, at most until the end of a pull.
+   */
+  public void installMigrationsBeforePull(Replica replica) {
+    ReplicaSchema schema = replica.getSchema();
+    int knownVersion = schema.getLatestVersion();
+    installMigrations(replica);
+    if (!getIdentity().role().isDepot()) {
+      IntStream.rangeClosed(knownVersion + 1, schema.getLatestVersion())
+          .filter(
+              version ->
+                  schema.findMigration(version).orElseThrow().getResidualEffects().isConfirmed())
+          .findFirst()
+          .ifPresent(new CorrectionWaitStore(replica.getDatabase())::recordUnpulledVersion);
+    }
   }
 
   /**
