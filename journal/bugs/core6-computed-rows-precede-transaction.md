@@ -17,4 +17,4 @@ The rows of a migration or a correction still precede their transaction until it
 - for a correction, on any site that has not received its late batch or its confirmation.
 
 A wait without that bound was not built. An edit that only a dead headquarters or a revoked depot had would keep every site on its version, and a subscribed site cannot tell which edits are meant for it.
-`UncorrectedEditHistoryTest.computedRowsFollowTransactionThatHasNotArrived` is the expected failure.
+The expected failures are `migrationRowsFollowMissingTransaction` and `correctionFollowsMissingTransaction` in `UncorrectedEditHistoryTest`.

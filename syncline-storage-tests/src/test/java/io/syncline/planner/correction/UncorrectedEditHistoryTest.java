@@ -424,11 +424,19 @@ class UncorrectedEditHistoryTest {
     }
   }
 
-  /** The rows are those of a correction if {@code isLate}, and otherwise those of the migration. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @Test
   @ExpectedFailure("late25")
-  void computedRowsFollowTransactionThatHasNotArrived(boolean isLate, @TempDir Path directory) {
+  void migrationRowsFollowMissingTransaction(@TempDir Path directory) {
+    checkRowsWithoutTransaction(/* isLate= */ false, directory);
+  }
+
+  @Test
+  @ExpectedFailure("late25")
+  void correctionFollowsMissingTransaction(@TempDir Path directory) {
+    checkRowsWithoutTransaction(/* isLate= */ true, directory);
+  }
+
+  private static void checkRowsWithoutTransaction(boolean isLate, Path directory) {
     try (CorrectionFleet fleet = createWaitingFleet(directory)) {
       Replica author = fleet.getReplicas().get(1);
       Replica reader = fleet.getReplicas().get(2);
