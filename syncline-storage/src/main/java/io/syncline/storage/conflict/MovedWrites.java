@@ -101,7 +101,10 @@ public final class MovedWrites {
           .forEachClock(
               table,
               rowClock -> {
-                if (rowClock.isVisible() && rowClock.hasAuthor(siteId)) {
+                // An unsealed DELETE has removed the row, but has not changed its clock.
+                if (rowClock.isVisible()
+                    && rowClock.hasAuthor(siteId)
+                    && rows.findValues(rowClock.key()) != null) {
                   trackRow(table, rows.loadValues(rowClock.key(), rowClock), columnIds, effects);
                 }
               });
