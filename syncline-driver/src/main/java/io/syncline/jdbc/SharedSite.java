@@ -174,9 +174,8 @@ final class SharedSite {
     PinFile.confirmPin(replica);
     if (schema.getVersion() < schema.findCompatibleVersion(version)) {
       try (Site site = Site.open(directory, key.clock)) {
-        site.installMigrations(replica);
+        site.applyMigrations(replica);
       }
-      replica.applyPendingMigrations();
       MergeResult result;
       do {
         result = replica.replayBatches();

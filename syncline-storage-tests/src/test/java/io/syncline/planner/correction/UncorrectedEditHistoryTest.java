@@ -7,7 +7,6 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.CorrectionConfirmations;
-import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.collection.HistoryRestoration;
@@ -400,61 +399,6 @@ class UncorrectedEditHistoryTest {
 
       assertThat(reader.getQuarantine().listGroups()).isEmpty();
       assertThat(queryTexts(reader, countsQuery)).containsExactly("1111");
-    }
-  }
-
-  @Test
-  void migrationAwaitsEarlierEditsOnlyUntilThePullEnds(@TempDir Path directory) {
-    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
-      Replica author = fleet.getReplicas().get(1);
-      Replica reader = fleet.getReplicas().get(2);
-      CorrectionWaitStore waits = new CorrectionWaitStore(reader.getDatabase());
-      fleet.editRows(author, "INSERT INTO job VALUES ('K', 1, 'new', 'earlier')");
-      correctEdits(fleet, author);
-      fleet.publishMigration(MOVE_NOTE_SQL);
-      waits.recordUnpulledVersion(2);
-
-      fleet.migrateSite(reader);
-      assertThat(reader.findCorrectionWait().orElseThrow().awaitsPull()).isTrue();
-      waits.clearUnpulledVersion();
-      fleet.migrateSite(reader);
-
-      assertThat(reader.getSchema().getVersion()).isEqualTo(2);
-      assertThat(reader.findCorrectionWait()).isEmpty();
-    }
-  }
-
-  @Test
-  @ExpectedFailure("late25")
-  void migrationRowsFollowMissingTransaction(@TempDir Path directory) {
-    checkRowsWithoutTransaction(/* isLate= */ false, directory);
-  }
-
-  @Test
-  @ExpectedFailure("late25")
-  void correctionFollowsMissingTransaction(@TempDir Path directory) {
-    checkRowsWithoutTransaction(/* isLate= */ true, directory);
-  }
-
-  private static void checkRowsWithoutTransaction(boolean isLate, Path directory) {
-    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
-      Replica author = fleet.getReplicas().get(1);
-      Replica reader = fleet.getReplicas().get(2);
-      fleet.editRows(author, "INSERT INTO job VALUES ('K', 1, 'new', 'note')");
-      if (!isLate) {
-        correctEdits(fleet, author);
-      }
-      fleet.publishMigration(MOVE_NOTE_SQL);
-      correctEdits(fleet, author);
-
-      fleet.migrateSite(reader);
-      fleet.pullBatches(reader, batch -> batch.header().siteId() != author.getSiteId());
-
-      assertThat(queryTexts(reader, "SELECT code FROM job"))
-          .containsAll(
-              reader.getSchema().getVersion() == 1
-                  ? List.of()
-                  : queryTexts(reader, "SELECT code FROM note"));
     }
   }
 

@@ -5,15 +5,10 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.Optional;
 
-/**
- * Stores that a site postpones its next migration until late edits are confirmed, or until its pull
- * has brought the edits from which headquarters computed the migration's rows.
- */
+/** Stores that a site postpones its next migration until late edits are confirmed. */
 public final class CorrectionWaitStore {
   private static final String OWN_NAME = "correction_wait:own";
   private static final String OTHER_NAME = "correction_wait:other";
-  private static final String PULL_NAME = "correction_wait:pull";
-  private static final String UNPULLED_VERSION_NAME = "correction_wait:unpulled_version";
 
   private static final String LAST_RESTART_NAME = "correction_wait:last_restart";
   private static final String RESTART_DURATION_NAME = "correction_wait:restart_duration";
@@ -23,21 +18,9 @@ public final class CorrectionWaitStore {
 
   private final Database database;
 
-  /**
-   * {@code awaitsOwnEdits} is false if only edits of other sites are unconfirmed, or if the site
-   * {@code awaitsPull}.
-   */
-  public record Wait(int version, boolean awaitsOwnEdits, boolean awaitsPull) {
-    public Wait(int version, boolean awaitsOwnEdits) {
-      this(version, awaitsOwnEdits, /* awaitsPull= */ false);
-    }
-
+  /** {@code awaitsOwnEdits} is false if only edits of other sites are unconfirmed. */
+  public record Wait(int version, boolean awaitsOwnEdits) {
     public String describeWait() {
-      if (awaitsPull) {
-        return Text.format(
-            "the migration to schema version %d waits for the edits that preceded it; complete a sync with any depot",
-            version);
-      }
       return Text.format(
           "the migration to schema version %d waits until headquarters has corrected %s; sync while headquarters is reachable",
           version,
@@ -54,13 +37,12 @@ public final class CorrectionWaitStore {
   /** Returns empty if the site has applied that migration since, or a pin excludes it. */
   public Optional<Wait> findWait() {
     return database.queryFirst(
-        "SELECT value, name = ?1, name = ?3 FROM _syncline_meta, _syncline_schema_state WHERE name IN (?1, ?2, ?3)"
+        "SELECT value, name = ?1 FROM _syncline_meta, _syncline_schema_state WHERE name IN (?1, ?2)"
             + " AND value <= coalesce(pin, value)"
             + " AND EXISTS (SELECT 1 FROM _syncline_migration WHERE version = value AND NOT is_applied)",
-        row -> new Wait(row.getInt(0), row.getLong(1) != 0, row.getLong(2) != 0),
+        row -> new Wait(row.getInt(0), row.getLong(1) != 0),
         OWN_NAME,
-        OTHER_NAME,
-        PULL_NAME);
+        OTHER_NAME);
   }
 
   /** Replaces the stored wait with {@code wait}, or removes it. */
@@ -73,9 +55,7 @@ public final class CorrectionWaitStore {
                 stored ->
                     database.execute(
                         "INSERT INTO _syncline_meta(name, value) VALUES (?, ?)",
-                        stored.awaitsOwnEdits
-                            ? OWN_NAME
-                            : stored.awaitsPull ? PULL_NAME : OTHER_NAME,
+                        stored.awaitsOwnEdits ? OWN_NAME : OTHER_NAME,
                         stored.version));
           });
     }
@@ -110,29 +90,6 @@ public final class CorrectionWaitStore {
   }
 
   public void clearWait() {
-    database.execute(
-        "DELETE FROM _syncline_meta WHERE name IN (?, ?, ?)", OWN_NAME, OTHER_NAME, PULL_NAME);
-  }
-
-  /** Records that no complete pull has followed the arrival of migration {@code version}. */
-  public void recordUnpulledVersion(int version) {
-    if (getUnpulledVersion() == 0) {
-      database.runInTransaction(
-          () -> new Metadata(database).setValue(UNPULLED_VERSION_NAME, version));
-    }
-  }
-
-  /** Returns the first argument of {@link #recordUnpulledVersion} since the last pull, or 0. */
-  public int getUnpulledVersion() {
-    return (int) new Metadata(database).getLong(UNPULLED_VERSION_NAME);
-  }
-
-  /** Call once the site has merged all that its depot had, or is about to load a snapshot. */
-  public void clearUnpulledVersion() {
-    if (getUnpulledVersion() != 0) {
-      database.runInTransaction(
-          () ->
-              database.execute("DELETE FROM _syncline_meta WHERE name = ?", UNPULLED_VERSION_NAME));
-    }
+    database.execute("DELETE FROM _syncline_meta WHERE name IN (?, ?)", OWN_NAME, OTHER_NAME);
   }
 }

@@ -12,7 +12,6 @@ import io.syncline.core.schema.Table;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.CorrectionConfirmations;
-import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.CorrectionWaitStore.Wait;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SealedBatches;
@@ -34,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * Decides whether a site must postpone one pending migration. It must while a table that the file
  * uses shows a late edit that headquarters has not confirmed, because the migration's rows lack
  * that edit. An UPDATE counts only if the file uses its column or its row.
- *
- * <p>A device also must while its pull can still bring an edit that the file's first run had. The
- * migration's rows would show a part of that transaction, and hide its conflicts.
  */
 final class CorrectionWait {
   private final ReplicaSchema schema;
@@ -71,12 +67,6 @@ final class CorrectionWait {
     return database.callInSnapshot(
         () -> {
           int version = migration.getVersion();
-          if (awaitsPull()) {
-            // Up to that version, the site holds the late edits that would make it wait again.
-            int targetVersion =
-                Math.min(schema.getLatestVersion(), schema.getPin().orElse(Integer.MAX_VALUE));
-            return Optional.of(new Wait(targetVersion, false, /* awaitsPull= */ true));
-          }
           if (hasUnsealedLateEdit()) {
             return Optional.of(new Wait(version, true));
           }
@@ -86,17 +76,6 @@ final class CorrectionWait {
               ? Optional.empty()
               : Optional.of(new Wait(version, unconfirmedClocks.containsKey(schema.getSiteId())));
         });
-  }
-
-  /** An edit of another partition never arrives, so a subscribed site can await the whole pull. */
-  private boolean awaitsPull() {
-    int unpulledVersion = new CorrectionWaitStore(database).getUnpulledVersion();
-    AppliedBatches applied = new AppliedBatches(database);
-    return unpulledVersion != 0
-        && unpulledVersion <= migration.getVersion()
-        && migration.getResidualEffects().appliedClocks().entrySet().stream()
-            .filter(entry -> entry.getKey() != Migration.RESIDUAL_SITE_ID)
-            .anyMatch(entry -> applied.getMaxClock(entry.getKey()) < entry.getValue());
   }
 
   /** Returns what a snapshot needs so that it can take the place of the migration. */

@@ -277,7 +277,6 @@ public final class ReplicaSchema implements SchemaHistory {
     PinOverride.permitWrites(database);
     state.setFailure(null);
     new CorrectionWaitStore(database).clearWait();
-    new CorrectionWaitStore(database).clearUnpulledVersion();
     new StagedEdits(database).deleteThrough(Integer.MAX_VALUE);
     MigrationDefinedLocalObjects.clearTables(database, getCatalog());
   }

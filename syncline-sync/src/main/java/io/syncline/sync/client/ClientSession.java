@@ -78,9 +78,6 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   private boolean isDepotIsolated;
   private boolean isPushing;
 
-  /** Whether the log can bring no further edit that the depot had at the handshake. */
-  private boolean isLogPullComplete;
-
   /**
    * Set if the depot lacks entries while a partition is to be removed, which would erase this
    * site's copy. The session then loads no snapshot, and its report confirms the relay.
@@ -147,8 +144,6 @@ final class ClientSession implements Link.Listener, PushSender.Target {
   /** Returns the status that the site reported at the end of the round. */
   CompletableFuture<Status> start() {
     link.setListener(this);
-    isLogPullComplete = agreement.welcome().hasSnapshotVersion();
-    services.getApplier().setPullGate(() -> isLogPullComplete && link.isOpen());
     startPush();
     updateWritePause();
     List<Interval> relayedIntervals = listRelayedIntervals();
@@ -420,7 +415,6 @@ final class ClientSession implements Link.Listener, PushSender.Target {
           services
               .getApplier()
               .awaitApplied(agreement.peerVector())
-              .thenCompose(unused -> applyPostponedMigrations())
               .thenCompose(unused -> historyFetcher.applyLateBatches())
               .thenCompose(
                   unused ->
@@ -436,13 +430,6 @@ final class ClientSession implements Link.Listener, PushSender.Target {
             }
           });
     }
-  }
-
-  private CompletableFuture<Boolean> applyPostponedMigrations() {
-    isLogPullComplete = true;
-    return services.getApplier().awaitsPull()
-        ? services.getApplier().awaitApplied(agreement.peerVector())
-        : CompletableFuture.completedFuture(true);
   }
 
   private boolean isPullMerged() {

@@ -39,8 +39,6 @@ public final class Applier {
   private Listener listener = (result, byteCount, heldEditCount) -> {};
   private VersionVector applied = new VersionVector();
   private BooleanSupplier mergeGate = () -> true;
-  private BooleanSupplier pullGate = () -> false;
-  private boolean awaitsPull;
   private @Nullable String problem;
   private int schemaVersion;
   private WritePauseController.State waitState = WritePauseController.State.NOT_WAITING;
@@ -127,19 +125,6 @@ public final class Applier {
   }
 
   /**
-   * Before each step, {@code gate} says whether the pull is complete. Until then, a device's new
-   * corrected migration awaits the edits that preceded it.
-   */
-  public void setPullGate(BooleanSupplier gate) {
-    pullGate = gate;
-  }
-
-  /** Returns whether, after the last step, a migration has arrived since the last complete pull. */
-  public boolean awaitsPull() {
-    return awaitsPull;
-  }
-
-  /**
    * Completes when the log's batches within {@code target} are applied or held and nothing held can
    * apply, or when {@link #getProblem} prevents that.
    */
@@ -178,11 +163,9 @@ public final class Applier {
     stepStartUptimeMillis = clock.getUptime().millis();
     boolean canMerge = !waiters.isEmpty() || mergeGate.getAsBoolean();
     boolean canPauseWrites = isWritePauseAllowed && isWritePauseSupported && awaitsCorrections();
-    boolean isPullComplete = pullGate.getAsBoolean();
     List<Waiter> earlierWaiters = List.copyOf(waiters);
     Futures.handleOutcome(
-        replica.submit(
-            opened -> mergeLoop.runStep(opened, canMerge, canPauseWrites, isPullComplete)),
+        replica.submit(opened -> mergeLoop.runStep(opened, canMerge, canPauseWrites)),
         step -> finishStep(step, earlierWaiters),
         this::failStep);
   }
@@ -213,7 +196,6 @@ public final class Applier {
     applied = step.applied();
     schemaVersion = step.schemaVersion();
     waitState = step.waitState();
-    awaitsPull = step.awaitsPull();
     problem = step.problem();
     if (step.byteCount() > 0) {
       mergedEditCount += step.result().getAppliedEditCount() + step.result().getHeldEditCount();

@@ -7,7 +7,6 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.ReplicaRepair;
 import io.syncline.storage.batch.AwaitedWrites;
-import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.log.BatchCursor;
@@ -58,7 +57,6 @@ final class MergeLoop implements AutoCloseable {
    * @param heldEditCount after a replay, the edits that remain in the quarantine
    * @param unapplied if not null, all that was left to do when the step began
    * @param waitState how the next migration waits for the corrections of late edits
-   * @param awaitsPull whether a migration has arrived since the last complete pull
    * @param problem why received changes do not apply; null if they do
    */
   record Step(
@@ -69,7 +67,6 @@ final class MergeLoop implements AutoCloseable {
       @Nullable List<Interval> unapplied,
       int schemaVersion,
       WritePauseController.State waitState,
-      boolean awaitsPull,
       @Nullable String problem) {
     boolean hasProgress() {
       return byteCount > 0 || result.hasProgress() || unapplied == null;
@@ -93,14 +90,10 @@ final class MergeLoop implements AutoCloseable {
 
   /**
    * Runs the pending migrations and one transaction; a merge only if {@code canMerge}. It starts a
-   * write pause only if {@code canPauseWrites}. If {@code isPullComplete}, no migration awaits the
-   * edits that preceded it.
+   * write pause only if {@code canPauseWrites}.
    */
-  Step runStep(Replica replica, boolean canMerge, boolean canPauseWrites, boolean isPullComplete) {
+  Step runStep(Replica replica, boolean canMerge, boolean canPauseWrites) {
     installControlRecords(replica);
-    if (isPullComplete) {
-      new CorrectionWaitStore(replica.getDatabase()).clearUnpulledVersion();
-    }
     migrationDelay.applyDueMigrations(replica);
     if (!replica.getSchema().findDrift().isEmpty()) {
       waitState = replica.getWritePauseController().updatePause(/* canStart= */ false);
@@ -166,7 +159,7 @@ final class MergeLoop implements AutoCloseable {
     if (!view.equals(installedView)
         || replica.getSchema().isMigrationDue()
         || !FeatureLevelStore.readLevel(replica.getDatabase()).isAtLeast(view.getFeatureLevel())) {
-      site.installMigrationsBeforePull(replica);
+      site.installMigrations(replica);
       view.getSkippedPredecessors()
           .forEach(skip -> replica.skipPredecessor(skip.siteId(), skip.batchHash()));
       // No site accepts a further write of these depots, unless headquarters releases it.
@@ -223,7 +216,6 @@ final class MergeLoop implements AutoCloseable {
         unapplied,
         replica.getSchema().getVersion(),
         waitState,
-        new CorrectionWaitStore(replica.getDatabase()).getUnpulledVersion() != 0,
         findProblem(replica));
   }
 

@@ -203,7 +203,7 @@ public final class NodeServices {
           FeatureLevelStore.raiseLevel(
               opened.getDatabase(), site.getControlStore().refreshView().getFeatureLevel());
           if (opened.isPreparingSeal()) {
-            site.installMigrationsBeforePull(opened);
+            site.installMigrations(opened);
             if (!opened.getSchema().hasLongMigration()) {
               opened.applyPendingMigrations();
             }

@@ -11,7 +11,6 @@ import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.CorruptReplica;
 import io.syncline.storage.LiveFileCopier;
 import io.syncline.storage.Replica;
-import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.migration.ReplicaSchema;
@@ -218,32 +217,10 @@ public final class Site implements AutoCloseable {
     }
   }
 
-  /**
-   * Installs the published migrations in {@code replica}, and applies them up to its pin. They
-   * await no pull.
-   */
+  /** Installs the published migrations in {@code replica}, and applies them up to its pin. */
   public void applyMigrations(Replica replica) {
     installMigrations(replica);
-    new CorrectionWaitStore(replica.getDatabase()).clearUnpulledVersion();
     replica.applyPendingMigrations();
-  }
-
-  /**
-   * Like {@link #installMigrations(Replica)}. On a device, a new corrected migration then awaits
-   * the edits that preceded it, at most until the end of a pull.
-   */
-  public void installMigrationsBeforePull(Replica replica) {
-    ReplicaSchema schema = replica.getSchema();
-    int knownVersion = schema.getLatestVersion();
-    installMigrations(replica);
-    if (!getIdentity().role().isDepot()) {
-      IntStream.rangeClosed(knownVersion + 1, schema.getLatestVersion())
-          .filter(
-              version ->
-                  schema.findMigration(version).orElseThrow().getResidualEffects().isConfirmed())
-          .findFirst()
-          .ifPresent(new CorrectionWaitStore(replica.getDatabase())::recordUnpulledVersion);
-    }
   }
 
   /**

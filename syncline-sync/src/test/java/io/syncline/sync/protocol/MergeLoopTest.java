@@ -33,17 +33,15 @@ class MergeLoopTest {
       List<Entry> entries = List.of(Entry.ofWholeBatch(new byte[] {99}));
       log.appendRange(Range.create(STREAM_ID, 0, Hash.ZERO, entries, ByteString.EMPTY));
 
-      assertThat(mergeLoop.runStep(replica, true, /* canPauseWrites= */ false, true).problem())
+      assertThat(mergeLoop.runStep(replica, true, /* canPauseWrites= */ false).problem())
           .contains("cannot read stream=");
-      MergeLoop.Step blockedStep =
-          mergeLoop.runStep(replica, true, /* canPauseWrites= */ false, true);
+      MergeLoop.Step blockedStep = mergeLoop.runStep(replica, true, /* canPauseWrites= */ false);
       assertThat(blockedStep.problem()).contains("cannot read stream=");
       assertThat(blockedStep.hasProgress()).isFalse();
 
       replica.mergeBatches(List.of(), Map.of(STREAM_ID, 1L));
 
-      assertThat(mergeLoop.runStep(replica, true, /* canPauseWrites= */ false, true).problem())
-          .isNull();
+      assertThat(mergeLoop.runStep(replica, true, /* canPauseWrites= */ false).problem()).isNull();
     }
   }
 }
