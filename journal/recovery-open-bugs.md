@@ -33,7 +33,7 @@ That a snapshot's damaged value can replace an intact one (rec53) is of the same
 | open7 | A proof for a file that has collected the timestamp. Keeping timestamps longer would decide more cases |
 | drift13 | No proof. The second laptop could keep its row and exit with 1 in both histories, as it does if the first has synced. A depot that both reach [now orders the repairs](bugs/drift13-repairs-merge-new-rows.md), unless they overlap |
 | drift15 | No proof. Withholding the writes destroys nothing in either history, but the attempt broke other promises |
-| sync18 | No proof and no attempt. The evidence is equal only because no signature outlives the log |
+| sync18 | No proof. [An attempt](bugs/sync18-restored-only-depot.md) made a lost value replace a later one. The evidence is equal only because no signature outlives the log |
 | admin36 | No proof and no attempt. The pair needs a dropped column, but the script's migration only adds one. `revoke` [names the laptop](bugs/admin36-revoke-names-missing-base.md) |
 | rec53 | No proof. [An attempt](bugs/rec53-snapshot-replaces-undated-value.md) listed ordinary edits as damage. A stored checksum would tell damage from an edit |
 | rest85 | A proof for ids of 16 bits. The same backup can have been restored before, without a voter, and that copy can have issued any id that this one could choose. Both copies have the same files and reach nobody. Two sites with one id corrupt each other's chains, so `enroll` refuses and names the voters |
@@ -45,7 +45,6 @@ That a snapshot's damaged value can replace an intact one (rec53) is of the same
 | open14 | The key expression in the stored migration; see [the earlier attempt](bugs/repair52-key-change-blocks-held-row.md) |
 | drift15, also | A transaction can write a table without capture and one with it. The site sends the captured part during the drift, so withholding the missed writes alone does not make it whole |
 | mig60 | A restore over the directory [keeps the withdrawal](bugs/mig60-restore-forgets-withdrawal.md). Nothing helps if the voter has accepted, and headquarters is restored without its directory. In one history the voter's answer was lost and `migrate` failed; in the other it arrived, and a laptop has applied the version. The voter and the restored files are the same, and the second history must complete the entry. A further round only moves the doubt to its last message. Asking every site would decide it, but one absent laptop would then stop publications. Nobody else has checked this argument |
-| rec50 | The original clock of a replayed write on every site: a new kind of notice, a table in snapshots and its expiry, at feature level 5. Refusing instead would reject the script of the later edit too |
 | rec52, offline | The row clocks of a depot, which [only an online laptop gets](bugs/rec52-replay-replaces-collected-value.md). Every value that was never edited looks the same, so a refusal would stop nearly every old script on a laptop |
 | rec56 | For a branch that the author [regains over 64 batches late](bugs/rec56-abandoned-branch-is-skipped.md), evidence that tells its end from a duplicate that was applied again. Linking to the latter [blocks subscribed laptops](bugs/restored-author-blocks-subscribed-laptop.md) |
 | rec57 | A replica at the pinned version with exactly the edits that fit it. A base has only those from before the migration |
