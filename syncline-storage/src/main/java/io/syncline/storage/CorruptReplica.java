@@ -6,7 +6,6 @@ import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.batch.BodyStore;
 import io.syncline.storage.integrity.TableCheck;
 import io.syncline.storage.merge.StorageExecutors;
-import io.syncline.storage.migration.ShadowFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -60,11 +59,6 @@ public final class CorruptReplica {
           }
         });
     return defectsByIndex.values().stream().findFirst();
-  }
-
-  /** Checks every table of a shadow replica. Returns false if {@code file} is unreadable. */
-  public static boolean isDamagedShadow(Path file) {
-    return ShadowFiles.isDamaged(file, () -> findDefect(file).isPresent());
   }
 
   /** Checks every table of {@code file}, and returns the first defect. */

@@ -402,6 +402,40 @@ class UncorrectedEditHistoryTest {
     }
   }
 
+  @Test
+  @ExpectedFailure("late25")
+  void migrationRowsFollowMissingTransaction(@TempDir Path directory) {
+    checkRowsWithoutTransaction(/* isLate= */ false, directory);
+  }
+
+  @Test
+  @ExpectedFailure("late25")
+  void correctionFollowsMissingTransaction(@TempDir Path directory) {
+    checkRowsWithoutTransaction(/* isLate= */ true, directory);
+  }
+
+  private static void checkRowsWithoutTransaction(boolean isLate, Path directory) {
+    try (CorrectionFleet fleet = createWaitingFleet(directory)) {
+      Replica author = fleet.getReplicas().get(1);
+      Replica reader = fleet.getReplicas().get(2);
+      fleet.editRows(author, "INSERT INTO job VALUES ('K', 1, 'new', 'note')");
+      if (!isLate) {
+        correctEdits(fleet, author);
+      }
+      fleet.publishMigration(MOVE_NOTE_SQL);
+      correctEdits(fleet, author);
+
+      fleet.migrateSite(reader);
+      fleet.pullBatches(reader, batch -> batch.header().siteId() != author.getSiteId());
+
+      assertThat(queryTexts(reader, "SELECT code FROM job"))
+          .containsAll(
+              reader.getSchema().getVersion() == 1
+                  ? List.of()
+                  : queryTexts(reader, "SELECT code FROM note"));
+    }
+  }
+
   private static void collectClocks(CorrectionFleet fleet, Replica site) {
     new Collector(site.getDatabase(), site.getSchema(), site.getOutbox(), fleet)
         .advanceIfDue(fleet.getEpochMillis(), Duration.ofDays(10).toMillis(), true);

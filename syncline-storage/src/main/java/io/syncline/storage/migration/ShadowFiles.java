@@ -13,8 +13,6 @@ import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.batch.StagingLock;
 import io.syncline.storage.log.VersionVector;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -29,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -140,47 +139,62 @@ public final class ShadowFiles {
     if (Files.notExists(getFile(migration))) {
       return Optional.empty();
     }
-    try (Database shadow = Database.openReadOnly(getFile(migration))) {
-      return Optional.of(
-          new LateEditQueue(shadow).findGeneration(migration.getVersion()).orElse(0L));
+    try {
+      return Optional.of(readGeneration(getFile(migration), migration));
     } catch (StorageException e) {
-      if (isDamaged(getFile(migration), e::isCorrupt)) {
+      if (isDamaged(migration, copy -> readGeneration(copy, migration) < 0)) {
         return Optional.empty();
       }
       throw e;
     }
   }
 
-  /**
-   * Returns whether {@code file} has no schema or {@code hasDefect}, and false if it is unreadable.
-   * SQLite reports a failed read as corruption.
-   */
-  public static boolean isDamaged(Path file, BooleanSupplier hasDefect) {
-    try (InputStream input = Files.newInputStream(file)) {
-      input.transferTo(OutputStream.nullOutputStream());
-    } catch (IOException e) {
-      return false;
-    }
+  private static long readGeneration(Path file, Migration migration) {
     try (Database shadow = Database.openReadOnly(file)) {
-      return shadow.queryLong("SELECT 1 FROM sqlite_schema") == 0 || hasDefect.getAsBoolean();
-    } catch (StorageException e) {
-      return e.isCorrupt();
+      return new LateEditQueue(shadow).findGeneration(migration.getVersion()).orElse(0L);
     }
+  }
+
+  /**
+   * Returns false if the file is intact or unreadable. SQLite reports a failed read as corruption,
+   * so {@code hasDefect} gets a copy. It may also throw the corruption that it meets.
+   */
+  public boolean isDamaged(Migration migration, Predicate<Path> hasDefect) {
+    return callOnTemporaryFile(
+        copy -> {
+          try {
+            Files.copy(getFile(migration), copy, StandardCopyOption.REPLACE_EXISTING);
+            try (Database shadow = Database.openReadOnly(copy)) {
+              return shadow.queryLong("SELECT 1 FROM sqlite_schema") == 0 || hasDefect.test(copy);
+            }
+          } catch (IOException e) {
+            return false;
+          } catch (StorageException e) {
+            return e.isCorrupt();
+          }
+        });
   }
 
   /** Passes a temporary copy of {@code source} to {@code work}, which may change or move it. */
   public void runOnCopy(Database source, Consumer<Path> work) {
+    callOnTemporaryFile(
+        copy -> {
+          DatabaseFiles.copyPages(source, copy);
+          work.accept(copy);
+          return true;
+        });
+  }
+
+  private boolean callOnTemporaryFile(Predicate<Path> work) {
     deleteAbandonedCopies();
-    StagingLock.callShared(
+    return StagingLock.callShared(
         createDirectory().resolve(LOCK_FILE_NAME),
         () -> {
-          Path copy = createTemporaryFile();
+          Path file = createTemporaryFile();
           try {
-            DatabaseFiles.copyPages(source, copy);
-            work.accept(copy);
-            return true;
+            return work.test(file);
           } finally {
-            DatabaseFiles.deleteDatabase(copy);
+            DatabaseFiles.deleteDatabase(file);
           }
         });
   }

@@ -35,7 +35,7 @@ final class ShadowEntries {
       } catch (NoSuchFileException e) {
         continue; // The shadow has just expired.
       }
-      if (CorruptReplica.isDamagedShadow(copy)) {
+      if (Files.size(copy) == 0 || CorruptReplica.findDefect(copy).isPresent()) {
         throw new SynclineException(
             Text.format(
                 "no backup was written, because %s is corrupt; 'syncline restore' replaces it from a backup that has it. Without one, delete it: late edits of that migration are then listed instead of corrected",
