@@ -13,6 +13,7 @@ import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.batch.StagingLock;
 import io.syncline.storage.log.VersionVector;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -162,8 +163,8 @@ public final class ShadowFiles {
   public boolean isDamaged(Migration migration, Predicate<Path> hasDefect) {
     return callOnTemporaryFile(
         copy -> {
-          try {
-            Files.copy(getFile(migration), copy, StandardCopyOption.REPLACE_EXISTING);
+          try (InputStream input = Files.newInputStream(getFile(migration))) {
+            Files.copy(input, copy, StandardCopyOption.REPLACE_EXISTING);
             try (Database shadow = Database.openReadOnly(copy)) {
               return shadow.queryLong("SELECT 1 FROM sqlite_schema") == 0 || hasDefect.test(copy);
             }
