@@ -30,29 +30,43 @@ public final class WithdrawnBallots {
   public void addNumbers(Set<Long> numbers) {
     store.callInTransaction(
         view -> {
-          int position = view.getChainLength() + 1;
-          ByteWriter writer = new ByteWriter();
-          writer.writeVarint(position);
-          readNumbers(position).forEach(writer::writeVarint);
-          numbers.forEach(writer::writeVarint);
-          store.writeLocalState(STATE_NAME, writer.toByteArray());
+          writeNumbers(view.getChainLength() + 1, numbers);
           return true;
         });
   }
 
   /**
    * Takes over the ballots of {@code source}, the file that this one replaces in a restore. They
-   * count once this chain has reached their position.
+   * count once this chain has reached their position. Either file can be the newer one, and the
+   * lower of two positions is already decided.
    */
   public void copyFrom(ControlStore source) {
-    byte[] state = source.readLocalState(STATE_NAME);
-    if (state.length > 0) {
+    WithdrawnBallots other = new WithdrawnBallots(source);
+    int position = other.readPosition();
+    if (position > 0 && position >= readPosition()) {
+      Set<Long> numbers = other.readNumbers(position);
       store.callInTransaction(
           view -> {
-            store.writeLocalState(STATE_NAME, state);
+            writeNumbers(position, numbers);
             return true;
           });
     }
+  }
+
+  /** Keeps the stored numbers if they have the same {@code position}. */
+  private void writeNumbers(int position, Set<Long> numbers) {
+    Set<Long> union = readNumbers(position);
+    union.addAll(numbers);
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarint(position);
+    union.forEach(writer::writeVarint);
+    store.writeLocalState(STATE_NAME, writer.toByteArray());
+  }
+
+  /** Returns 0 if no ballot was ever withdrawn. */
+  private int readPosition() {
+    ByteReader reader = new ByteReader(store.readLocalState(STATE_NAME));
+    return reader.hasRemaining() ? reader.readInt("position") : 0;
   }
 
   private Set<Long> readNumbers(int position) {

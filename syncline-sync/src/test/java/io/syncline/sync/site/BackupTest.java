@@ -9,6 +9,7 @@ import io.syncline.planner.publish.MigrationWorkflow;
 import io.syncline.storage.Replica;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.migration.ReplicaSchema;
+import io.syncline.sync.consensus.WithdrawnBallots;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.security.Role;
 import java.io.IOException;
@@ -16,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +41,33 @@ class BackupTest extends ControlFleetTestBase {
     fleet.closeNode(headquarters);
 
     assertThat(fleet.restoreNode(file, "hq").getView().isRevoked(siteId)).isTrue();
+  }
+
+  @Test
+  void keepsWithdrawnBallotsOfBothFiles() {
+    withdrawBallot(headquarters, 1);
+    ControlNode standby = fleet.restoreNode(fleet.createBackup(headquarters, "first"), "standby");
+    withdrawBallot(standby, 2);
+    fleet.closeNode(standby);
+    withdrawBallot(headquarters, 3);
+
+    standby = fleet.restoreNode(fleet.createBackup(headquarters, "second"), "standby");
+    assertThat(listWithdrawnBallots(standby)).containsExactly(1L, 2L, 3L);
+    fleet.closeNode(standby);
+
+    headquarters.publishMigration("ALTER TABLE job ADD COLUMN note TEXT");
+    withdrawBallot(headquarters, 4);
+    standby = fleet.restoreNode(fleet.createBackup(headquarters, "third"), "standby");
+    assertThat(listWithdrawnBallots(standby)).containsExactly(4L);
+  }
+
+  private static void withdrawBallot(ControlNode node, long number) {
+    new WithdrawnBallots(node.site.getControlStore()).addNumbers(Set.of(number));
+  }
+
+  private static List<Long> listWithdrawnBallots(ControlNode node) {
+    WithdrawnBallots ballots = new WithdrawnBallots(node.site.getControlStore());
+    return Stream.of(1L, 2L, 3L, 4L).filter(ballots::containsNumber).toList();
   }
 
   @Test
