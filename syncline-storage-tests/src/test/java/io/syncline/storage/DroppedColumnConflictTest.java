@@ -104,6 +104,41 @@ class DroppedColumnConflictTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateChangesDoNotWinAgainstDroppedValues(boolean isAuthorFirst) {
+    Replica offlineSite = fleet.createReplica();
+    mergeBatches(offlineSite, log.toArray(Batch[]::new));
+    String updateSql = "UPDATE customer SET fax = 'timely' WHERE id < 4";
+    if (isAuthorFirst) {
+      commitBatch(author, updateSql);
+    }
+    List<Batch> lateBatches =
+        List.of(
+            fleet.commitBatch(offlineSite, "UPDATE customer SET fax = 'late' WHERE id = 0"),
+            fleet.commitBatch(offlineSite, "DELETE FROM customer WHERE id = 1"));
+    fleet.advanceClock(1_000);
+    if (!isAuthorFirst) {
+      commitBatch(author, updateSql);
+    }
+    commitBatch(depot, "UPDATE customer SET fax = 'winner' WHERE id = 2");
+    exchangeBatches();
+    fleet.publishMigration("ALTER TABLE customer DROP fax", depot);
+    List.of(depot, author).forEach(fleet::applyMigrations);
+    log.addAll(lateBatches);
+    exchangeBatches();
+    List<String> expectedConflicts = queryRows(author, CONFLICTS_SQL);
+    assertThat(expectedConflicts).hasSize(1);
+
+    Path snapshotFile = directory.resolve("snapshot.db");
+    depot.writeSnapshot(snapshotFile);
+    try (Replica replacement =
+        Replica.createFromSnapshot(snapshotFile, author.getSiteId(), fleet)) {
+      searchLog(replacement, log);
+      assertThat(queryRows(replacement, CONFLICTS_SQL)).isEqualTo(expectedConflicts);
+    }
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"SQL", "PAGE"})
   void pinnedAuthorListsOnlyUnreceivedWrites(WriterMode mode) {
     author.setWriterMode(mode);
@@ -144,6 +179,6 @@ class DroppedColumnConflictTest {
         .runInTransaction(
             () ->
                 page.storeLostWrites(
-                    site.getDatabase(), site.getSchema().getCatalog(), site.getSiteId(), fleet));
+                    site.getDatabase(), site.getSchema(), site.getSiteId(), fleet));
   }
 }

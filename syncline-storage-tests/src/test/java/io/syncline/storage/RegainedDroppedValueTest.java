@@ -95,10 +95,7 @@ class RegainedDroppedValueTest {
                   .runInTransaction(
                       () ->
                           page.storeLostWrites(
-                              author.getDatabase(),
-                              author.getSchema().getCatalog(),
-                              author.getSiteId(),
-                              clock));
+                              author.getDatabase(), author.getSchema(), author.getSiteId(), clock));
             });
   }
 }

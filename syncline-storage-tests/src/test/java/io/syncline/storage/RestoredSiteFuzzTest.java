@@ -5,7 +5,6 @@ import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
-import io.syncline.core.schema.Catalog;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.conflict.LostWritePage;
@@ -115,7 +114,6 @@ class RestoredSiteFuzzTest {
 
   /** Each page has one row. */
   private void searchLog(Replica replica, UnexaminedPeriod period) {
-    Catalog catalog = depot.getSchema().getCatalog();
     byte[] pageToken = {};
     do {
       LostWritePage page =
@@ -125,7 +123,9 @@ class RestoredSiteFuzzTest {
                   .setMaxPageBytes(0)
                   .findPage(pageToken, log::forEach));
       replica.runWithoutFsync(
-          () -> page.storeLostWrites(replica.getDatabase(), catalog, replica.getSiteId(), fleet));
+          () ->
+              page.storeLostWrites(
+                  replica.getDatabase(), replica.getSchema(), replica.getSiteId(), fleet));
       assertThat(page.getMissingMillis()).as("%s", steps).isZero();
       pageToken = page.getNextPageToken();
     } while (pageToken.length > 0);

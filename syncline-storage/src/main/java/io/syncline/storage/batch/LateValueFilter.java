@@ -5,6 +5,7 @@ import io.syncline.core.migration.ResidualEffects;
 import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
+import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Table;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,6 +58,13 @@ public final class LateValueFilter {
             .toList());
   }
 
+  /** Returns whether the drop of {@code cell}'s column ran without the edit at {@code editTime}. */
+  public boolean isLateForDrop(Table table, Cell cell, Timestamp editTime) {
+    return effectsByVersion
+        .getOrDefault(DroppedValues.getDroppedVersion(table, cell), ResidualEffects.NONE)
+        .isLate(editTime.siteId(), editTime.clock());
+  }
+
   private boolean isLate(Table table, Cell cell) {
     return siteId == Migration.AUTHOR_SITE_ID
         || siteId == cell.timestamp().siteId()
@@ -64,8 +72,6 @@ public final class LateValueFilter {
   }
 
   private boolean followsDryRun(Table table, Cell cell) {
-    return effectsByVersion
-        .getOrDefault(DroppedValues.getDroppedVersion(table, cell), ResidualEffects.NONE)
-        .isLate(cell.timestamp().siteId(), cell.timestamp().clock());
+    return isLateForDrop(table, cell, cell.timestamp());
   }
 }

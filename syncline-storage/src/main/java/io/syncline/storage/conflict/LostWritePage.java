@@ -3,6 +3,7 @@ package io.syncline.storage.conflict;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.ValueCodec;
+import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
@@ -136,7 +137,8 @@ public final class LostWritePage {
    * Lists the conflicts and dropped values in the caller's transaction. Repeating it changes
    * nothing.
    */
-  public void storeLostWrites(Database database, Catalog catalog, int siteId, Clock clock) {
+  public void storeLostWrites(Database database, SchemaHistory schema, int siteId, Clock clock) {
+    Catalog catalog = schema.getCatalog();
     Map<Integer, List<List<RowState>>> rowsByTableId = new TreeMap<>();
     for (ByteReader rows = reader.createCopy(); rows.hasRemaining(); ) {
       RowId row = RowId.readId(rows);
@@ -164,6 +166,7 @@ public final class LostWritePage {
     rowsByTableId.forEach(
         (tableId, rows) -> {
           Table table = catalog.getTable(tableId);
+          LateChanges lateChanges = new LateChanges(table, schema, siteId);
           try (SqlTableWriter storedRows = new SqlTableWriter(database, table)) {
             InternalRowWriter writer = new SqlInternalRowWriter(database);
             ConflictDetector logDetector =
@@ -174,7 +177,9 @@ public final class LostWritePage {
             for (List<RowState> states : rows) {
               RowState logged =
                   replayChanges(
-                      logDetector, omitListedDroppedCells(database, table, siteId, states));
+                      logDetector,
+                      lateChanges,
+                      omitListedDroppedCells(database, table, siteId, states));
               // The row clock can have a winner that the log lacks, but none of a dropped column.
               RowState rowClock = states.get(0);
               List<Cell> unloggedCells =
@@ -214,7 +219,8 @@ public final class LostWritePage {
   }
 
   /** Examines the logged changes in their order of arrival, and returns their join. */
-  private static RowState replayChanges(ConflictDetector detector, List<RowState> states) {
+  private static RowState replayChanges(
+      ConflictDetector detector, LateChanges lateChanges, List<RowState> states) {
     List<RowState> changes = states.stream().skip(1).distinct().toList();
     RowKey key = states.get(0).key();
     RowState row =
@@ -222,7 +228,11 @@ public final class LostWritePage {
             ? RowState.ofUpdate(key, List.of())
             : RowState.ofInsert(key, Timestamp.ZERO, List.of()); // Its INSERT precedes the log.
     for (RowState change : changes) {
-      row = examineChange(detector, row, change);
+      row =
+          examineChange(
+              detector,
+              lateChanges.omitCellsDroppedBefore(row, change),
+              lateChanges.omitLateCells(change));
     }
     return row;
   }

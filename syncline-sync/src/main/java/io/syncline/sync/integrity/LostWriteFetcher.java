@@ -210,10 +210,7 @@ final class LostWriteFetcher {
 
   private void storePage(Replica replica, LostWritePage page) {
     page.storeLostWrites(
-        replica.getDatabase(),
-        replica.getSchema().getCatalog(),
-        replica.getSiteId(),
-        services.getClock());
+        replica.getDatabase(), replica.getSchema(), replica.getSiteId(), services.getClock());
   }
 
   private CompletableFuture<Boolean> runTransaction(Consumer<Replica> work) {
