@@ -38,6 +38,17 @@ public final class OmittedBlocks {
     }
   }
 
+  /**
+   * Makes the next record exchange deliver the blocks that a snapshot at {@code schemaVersion}
+   * needs. The digest is cleared first, so that a retry after a crash repeats both writes.
+   */
+  public static void limitJoinVersion(ControlStore store, int schemaVersion) {
+    if (schemaVersion < readJoinVersion(store)) {
+      writeDigest(store, 0);
+      writeJoinVersion(store, schemaVersion);
+    }
+  }
+
   public static int readJoinVersion(ControlStore store) {
     return (int) readNumber(store, JOIN_VERSION);
   }

@@ -14,6 +14,7 @@ import io.syncline.storage.salvage.PlainDatabaseTransfer;
 import io.syncline.storage.salvage.ReplicaSalvage;
 import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.JoinState;
+import io.syncline.sync.control.OmittedBlocks;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.files.FileFailures;
 import io.syncline.sync.security.Role;
@@ -85,6 +86,7 @@ public final class SnapshotInstaller {
           store,
           clock,
           staged -> {
+            OmittedBlocks.limitJoinVersion(store, staged.getSchema().getVersion());
             PinFile.restorePin(file, staged.getSchema());
             // A salvage builds the state itself. Headquarters migrates only beside its archive.
             if (!(isMarked && DatabaseFiles.hasContent(file))
