@@ -9,6 +9,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
+from support.depot_links import poll_until
 from support.migrations import VERSION_QUERY, corrupt_shadow_table, get_shadow_file
 from support.sync_processes import JOB_SQL, try_sync
 
@@ -31,6 +32,8 @@ def push_late_edit(fleet: Fleet, is_control: bool) -> None:
         try_sync(fleet, "laptop")
         if fleet.query_rows("laptop", VERSION_QUERY) == [(2,)]:
             break
+    # Headquarters ends the laptop's wait in one transaction, and lists the queued edit in the next.
+    poll_until(lambda: fleet.get_status("hq")["dropped_value_count"] > 0, 60)
     status = fleet.get_status("hq")
     check_equal(
         (fleet.query_rows("laptop", VERSION_QUERY)[0][0], status["dropped_value_count"]),
