@@ -1,13 +1,16 @@
 # What the fixes of 0.5.0 cost
 
-These runs show no slowdown: no median in the tables lies above the old range. The catch-up's median times are 3 to 7% higher,
-inside old ranges that span about 30% or more, so a cost of that size is neither shown nor excluded.
+**The `sync` command beside saves is slower on the new code.** It takes 10% longer until the rows are queryable (3.39 s against 3.09 s),
+and its slowest save takes 28% longer (469 ms against 368 ms). Both medians lie above the old range.
+A watcher's first sync is 5% slower, inside the old range, and a running process's second sync is 8% faster.
+The catch-up's median times are 1 to 3% lower, but its slowest save with a snapshot is 55% longer and a whole run uses 18% more CPU time, all inside the old ranges.
+Each figure rests on three runs of each commit.
 
 ## Method
 
-The old code is `8faf924a` (version 0.4.0). The new code is `2817b846` for the reconnect, and `3126f27a`, 32 commits later, for the catch-up.
-The benchmarks' source is the same in all three. For each command, old and new alternated three times on a 32-core AMD EPYC virtual machine
-with JDK 17 and an ext4 disk. It ran nothing else, but its host had other tenants. Each checkout generated its sites in its first run and then reused them.
+The old code is `8faf924a` (version 0.4.0), and the new code is `f27d1f08`. The benchmarks' source is the same in both.
+For each command, old and new alternated three times on a 32-core AMD EPYC virtual machine with JDK 17.
+It ran nothing else, but its host had other tenants. Each checkout generated its sites in its first run and then reused them.
 
 ```sh
 ./syncline --version    # builds
@@ -15,8 +18,6 @@ export JAVA_OPTS=-Dsyncline.bench.cores=0-3
 ./syncline bench reconnect --seed 1 --repeats 1 --reuse-sites --work-directory "$PWD/bench-data" \
   --variants watch_writer,cold_writer
 ./syncline bench catch-up --gigabit --scale 0.05 --seed 1 --repeats 1 --reuse-sites --work-directory "$PWD/bench-data"
-./syncline bench catch-up --gigabit --scale 0.05 --seed 1 --repeats 2 --sources snapshot,automatic \
-  --reuse-sites --work-directory "$PWD/bench-data"
 ```
 
 Each command had a fresh machine. Every run ended with `contents=ok`. Cells give the median and the range.
@@ -27,50 +28,73 @@ Full scale: 500,000 edits into 2 GB, three runs each. Each ratio is to the basel
 
 | Measure | Old | New | New / old | New median against the old range |
 |---|---|---|---|---|
-| Baseline (plain SQLite), s | 2.38 (2.33 to 2.57) | 2.39 (2.22 to 2.46) | 1.00 | inside |
-| A running process's second sync, s | 2.17 (2.03 to 2.41) | 1.92 (1.87 to 2.25) | 0.88 | **below** |
-| The same, times the baseline | 0.93 (0.85 to 0.94) | 0.86 (0.78 to 0.92) | 0.93 | inside |
-| A watcher's first sync beside saves, s | 2.50 (2.33 to 2.94) | 2.23 (2.14 to 2.46) | 0.89 | **below** |
-| The same, times the baseline | 1.05 (1.00 to 1.15) | 0.96 (0.94 to 1.00) | 0.92 | **below** |
-| Its slowest save, ms | 392 (388 to 495) | 383 (307 to 384) | 0.98 | **below** |
-| The `sync` command beside saves, until queryable, s | 3.24 (2.93 to 3.33) | 3.17 (2.84 to 3.21) | 0.98 | inside |
-| The same, times the baseline | 1.29 (1.26 to 1.36) | 1.30 (1.19 to 1.43) | 1.01 | inside |
-| Its slowest save, ms | 386 (300 to 392) | 390 (371 to 560) | 1.01 | inside |
+| Baseline (plain SQLite), s | 2.42 (2.41 to 2.52) | 2.32 (2.32 to 2.49) | 0.96 | **below** |
+| A running process's second sync, s | 2.04 (1.89 to 2.10) | 1.88 (1.85 to 2.01) | 0.92 | **below** |
+| The same, times the baseline | 0.83 (0.79 to 0.84) | 0.81 (0.75 to 0.87) | 0.98 | inside |
+| A watcher's first sync beside saves, s | 2.31 (2.23 to 2.53) | 2.43 (2.34 to 2.58) | 1.05 | inside |
+| The same, times the baseline | 0.93 (0.92 to 1.05) | 1.01 (0.98 to 1.12) | 1.09 | inside |
+| Its slowest save, ms | 380 (373 to 478) | 388 (375 to 405) | 1.02 | inside |
+| The `sync` command beside saves, until queryable, s | 3.09 (2.81 to 3.27) | 3.39 (3.17 to 3.63) | 1.10 | **above** |
+| The same, times the baseline | 1.23 (1.16 to 1.35) | 1.37 (1.37 to 1.57) | 1.11 | **above** |
+| The same command, until it exits, s | 4.39 (4.05 to 4.66) | 4.79 (4.55 to 5.08) | 1.09 | **above** |
+| Its slowest save, ms | 368 (273 to 397) | 469 (400 to 553) | 1.28 | **above** |
 | Received bytes per edit | 19.866 | 19.866 | 1.00 | inside |
-| The laptop's peak memory, MB | 444 (437 to 450) | 447 (446 to 449) | 1.01 | inside |
+| The laptop's peak memory, MB | 448 (434 to 449) | 449 (445 to 453) | 1.00 | inside |
 | The laptop's file, times the plain one | 1.006 | 1.006 | 1.00 | inside |
 
-Four medians lie below the old range: the second sync's time, and the watcher's time, ratio and slowest save. That is weak evidence of a gain:
-the ranges of both times overlap, and the old code's runs waited longer for the host's CPUs (a median of 22 s against 9 s).
-One new run of the command had a save of 560 ms, against at most 392 ms in the old runs.
+The `sync` command was slower on the new code in each of the three pairs of runs: by 0.13, 0.07 and 0.82 s until queryable.
+The ranges of its times overlap. Those of its ratio to the baseline and of its slowest save do not.
+The runs waited about equally long for the host's CPUs (a median of 10 s for old and 9 s for new). The slowdown was neither profiled nor measured a second time.
+
+The second sync's lower time is weak evidence of a gain: the baseline was also 4% faster in the new code's runs, and the ratio to it lies inside the old range.
 
 ## Catch-up
 
-A twentieth of the fleet's week: 4 million edits, beside saves. The log has three syncs for each commit, and the other sources nine, from both commands.
+A twentieth of the fleet's week: 4 million edits, beside saves, three syncs for each source and commit.
 The automatic choice loaded a snapshot every time. This benchmark has no plain SQLite baseline.
 
 | Measure | Old | New | New / old | New median against the old range |
 |---|---|---|---|---|
-| Log, s | 8.60 (8.41 to 11.01) | 9.21 (8.64 to 9.55) | 1.07 | inside |
-| Log, slowest save, ms | 431 (373 to 431) | 373 (207 to 376) | 0.87 | inside |
+| Log, s | 9.63 (9.31 to 11.07) | 9.33 (8.95 to 10.13) | 0.97 | inside |
+| Log, slowest save, ms | 258 (231 to 431) | 259 (258 to 262) | 1.00 | inside |
 | Log, received MB | 80 | 80 | 1.00 | inside |
-| Snapshot, s | 7.77 (6.68 to 10.76) | 7.97 (7.15 to 9.23) | 1.03 | inside |
-| Snapshot, slowest save, ms | 264 (180 to 679) | 371 (241 to 665) | 1.41 | inside |
-| Snapshot, received MB | 140 (88 to 142) | 141 (88 to 142) | 1.01 | inside |
-| Automatic, s | 7.05 (6.67 to 8.89) | 7.39 (6.71 to 9.57) | 1.05 | inside |
-| Automatic, slowest save, ms | 271 (180 to 664) | 285 (209 to 388) | 1.05 | inside |
-| Automatic, received MB | 140 (139 to 143) | 140 (87 to 141) | 1.00 | inside |
+| Snapshot, s | 7.66 (6.91 to 9.19) | 7.60 (7.23 to 8.04) | 0.99 | inside |
+| Snapshot, slowest save, ms | 233 (228 to 384) | 360 (281 to 364) | 1.55 | inside |
+| Snapshot, received MB | 142 (140 to 142) | 140 | 0.99 | inside |
+| Automatic, s | 7.60 (7.17 to 9.21) | 7.34 (6.95 to 8.64) | 0.97 | inside |
+| Automatic, slowest save, ms | 331 (244 to 388) | 218 (216 to 262) | 0.66 | **below** |
+| Automatic, received MB | 141 (140 to 143) | 141 (140 to 141) | 1.00 | inside |
 
-After the first catch-up command alone, the slowest save's median lay above the old range with a snapshot (381 ms against 216 to 364) and with the
-automatic choice (264 ms against 180 to 237). The second command was added to check that, and did not reproduce it: the old code's saves took up to 679 ms.
+The old ranges of the times span 18 to 30% of their medians, so a cost of a few percent is neither shown nor excluded.
+The slowest save is longer with a snapshot and shorter with the automatic choice, although both load a snapshot, so neither difference is established.
 
-The CPU time of a whole run, including the set-up and the content check, was higher on the new code in both catch-up commands: medians of 394 s against 361 s
-(old range 313 to 572), and 495 s against 461 s (378 to 669). In the reconnect it was 1,118 s against 1,121 s. This was not profiled.
+The CPU time of a whole run, including the set-up and the content check, was 18% higher on the new code: a median of 388 s (383 to 545) against 328 s (325 to 596).
+It was lower in the first pair of runs, which generated the sites, and 18% higher in both pairs that reused them.
+The timed syncs do not show this increase: their median `cpu_s` is 3 to 6% lower for each source.
+In the reconnect, a whole run took 1,081 s of CPU time against 1,120 s. This was not profiled.
 
 ## Not measured
 
-- Commits after `3126f27a`, and the reconnect after `2817b846`. The 32 commits between them change capture, the outbox, the merge's scheduler and the sync round.
+- Commits after `f27d1f08`. Among them, `7b16526d` undoes the wait for a pull before a corrected migration, which the measured code contains.
 - The whole week of 80 million edits, throttled links, a cold page cache, several laptops, other profiles and other seeds.
 - The watcher and the command without saves, and the JDBC driver.
 - Local commits and reads, `join`, `backup`, the working day and the storm.
 - The cost of any single fix.
+
+## Earlier measurement
+
+The same commands compared `8faf924a` with `2817b846` for the reconnect, and with `3126f27a`, 200 commits before `f27d1f08`, for the catch-up.
+The snapshot and the automatic choice had nine syncs for each commit, six of them from an extra command with `--repeats 2 --sources snapshot,automatic`.
+No median over all runs lay above the old range.
+
+| Measure | New / old, time | New / old, slowest save |
+|---|---|---|
+| A running process's second sync | 0.88 | |
+| A watcher's first sync beside saves | 0.89 | 0.98 |
+| The `sync` command beside saves, until queryable | 0.98 | 1.01 |
+| Catch-up from the log | 1.07 | 0.87 |
+| Catch-up from a snapshot | 1.03 | 1.41 |
+| Catch-up with the automatic choice | 1.05 | 1.05 |
+
+The old code's `sync` command then took 3.24 s (2.93 to 3.33) until queryable. With a snapshot, the old code's slowest save ranged from 180 to 679 ms.
+A whole catch-up run used more CPU time on the new code then too: 9% and 7% in the two commands.
