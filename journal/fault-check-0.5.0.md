@@ -20,7 +20,7 @@ A model-run check on one 32-core machine, with new seeds. Most runs shared it wi
 | From 0.3.0 | 100 from 64000 | 5,564 | **64088** (a fault of the simulator) |
 | Plain and partitioned, at `e0fe1b31` | 60 from 65000, and 40 from 66000 | | None |
 
-[Their causes](bugs/seed4-to-seed6-simulator-seeds.md) are known, and none is fixed. Earlier runs, on earlier commits:
+[Their causes](bugs/seed4-to-seed6-simulator-seeds.md) are analysed, and none is fixed. Earlier runs, on earlier commits:
 
 - At `bef1609c`, 120 plain seeds from 41000 and 40 seeds with 0.4.0 from 43000 passed, and 40 seeds with 0.3.0 did not finish.
   Of 100 partitioned seeds from 42000, **42047 and 42088** ended with a held `predecessor`. By their traces, both are seed1.
