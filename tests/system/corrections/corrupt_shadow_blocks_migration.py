@@ -11,7 +11,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
 from support.depot_links import poll_until
 from support.migrations import VERSION_QUERY, corrupt_shadow_table, get_shadow_file
-from support.sync_processes import JOB_SQL, try_sync
+from support.sync_processes import JOB_SQL, stop_server, try_sync
 
 MIGRATION_SQL = """
 CREATE TABLE total(id INTEGER PRIMARY KEY, price INTEGER);
@@ -23,10 +23,12 @@ def push_late_edit(fleet: Fleet, is_control: bool) -> None:
     fleet.start_headquarters(JOB_SQL)
     fleet.add_devices("laptop")
     fleet.publish_migration(MIGRATION_SQL)
+    stop_server(fleet, "hq")  # Its first run replaces the file.
     if is_control:
         get_shadow_file(fleet, 2).unlink()
     else:
         corrupt_shadow_table(fleet, 2, "job")
+    fleet.start_server("hq")
     fleet.execute_sql("laptop", "UPDATE job SET price = 110 WHERE id = 1")
     for _ in range(3):  # Each round waits for the correction.
         try_sync(fleet, "laptop")

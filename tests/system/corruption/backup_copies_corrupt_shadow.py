@@ -28,10 +28,10 @@ def restore_latest_backup(fleet: Fleet, is_control: bool) -> None:
     fleet.add_devices("laptop")
     fleet.publish_migration(MIGRATION_SQL)
     fleet.run_command("backup", "hq", backup_file)
+    fleet.kill_server("hq")  # Its first run replaces the file.
     if not is_control:
         corrupt_shadow_table(fleet, 2, "job")
     result = fleet.run_command("backup", "hq", backup_file, expected_code=None)
-    fleet.kill_server("hq")
     shutil.rmtree(fleet.root / "hq")
     fleet.run_command("restore", "hq", backup_file)
     fleet.start_server("hq")
