@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Upgrades a fleet that an earlier release wrote, one site at a time, and checks that it converges.
-# Releases 0.3.0 and 0.4.0 must keep syncing meanwhile. Earlier ones must be refused, and keep their edits.
+# Releases 0.3.0 to 0.5.0 must keep syncing meanwhile. Earlier ones must be refused, and keep their edits.
 # Usage: test-upgrade.sh PREVIOUS_LAUNCHER CURRENT_LAUNCHER [FIRST_PORT]
 set -euo pipefail
 old=$(realpath "$1")
@@ -33,6 +33,14 @@ query_site() {
   sqlite3 -cmd '.timeout 60000' "$1/data.db" "$2"
 }
 
+get_control_version() {
+  sqlite3 -cmd '.timeout 60000' "$1/control.db" 'PRAGMA user_version'
+}
+
+get_feature_level() {
+  "$new" fleet "$1" --json | grep -Eo -m 1 '"feature_level" *: *[0-9]+'
+}
+
 insert_row() {
   row_count=$((row_count + 1))
   query_site "$1" "INSERT INTO job(title, ${2:-euros}) VALUES ('$1 $row_count', ${3:-1.25})"
@@ -60,7 +68,8 @@ publish_key_change() {
     INSERT INTO new_part SELECT code FROM part; DROP TABLE part; ALTER TABLE new_part RENAME TO part'
 }
 
-upgrade_mixed_fleet() {
+# Leaves south and late on the previous release.
+sync_mixed_fleet() {
   "$new" sync early
   for server in north hq; do
     upgrade_server $server
@@ -72,7 +81,21 @@ upgrade_mixed_fleet() {
   publish_transform
   for site in south late; do "$old" sync $site; done
   [ "$(query_site late 'SELECT DISTINCT cents FROM job')" = 125 ]
+}
 
+upgrade_fleet_at_level_5() {
+  sync_mixed_fleet
+  publish_key_change
+  insert_row early
+  for site in late south; do insert_row $site cents 125; done
+  "$new" sync early --depot "127.0.0.1:${ports[south]}"
+  for site in south late; do "$old" sync $site; done
+  [ "$(query_site late 'SELECT * FROM part ORDER BY code' | xargs)" = 'P1 P2' ]
+  upgrade_server south
+}
+
+upgrade_fleet_below_level_5() {
+  sync_mixed_fleet
   expect_failure 'have not reported release .*: south,pinned;' "$new" raise-level hq --past late
   "$new" raise-level hq --past south,pinned,late
   publish_key_change
@@ -119,14 +142,21 @@ query_site hq "UPDATE job SET note = 'held' WHERE title = 'hq 1'"
 for site in hq early pinned; do "$old" sync $site; done
 [ "$(query_site pinned 'SELECT quarantined_edit_count FROM syncline_status')" -gt 0 ]
 for site in early pinned; do insert_row $site; done
-expect_failure 'while an earlier release uses it' "$new" status north
+"$new" init new-fleet
+if [ "$(get_control_version north)" != "$(get_control_version new-fleet)" ]; then
+  expect_failure 'while an earlier release uses it' "$new" status north
+fi
 
-if [[ $("$old" --version) == 'syncline 0.'[34].0 ]]; then upgrade_mixed_fleet; else upgrade_refused_fleet; fi
+case $("$old" --version) in
+  *0.5.0) upgrade_fleet_at_level_5 ;;
+  *0.[34].0) upgrade_fleet_below_level_5 ;;
+  *) upgrade_refused_fleet ;;
+esac
 
 insert_row pinned
 "$new" unpin pinned
 for site in south north late pinned early; do "$new" sync $site; done
-until "$new" fleet hq --json | grep -Eq '"feature_level" *: *5'; do ((SECONDS < 900)) || exit 1; done
+until [ "$(get_feature_level hq)" = "$(get_feature_level new-fleet)" ]; do ((SECONDS < 900)) || exit 1; done
 for site in late pinned early hq north south; do
   "$new" sync $site
   [ "$(query_site $site 'SELECT count(*), max(note) FROM job WHERE cents = 125')" = "$row_count|held" ]

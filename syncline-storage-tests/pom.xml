@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.syncline</groupId>
     <artifactId>syncline-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>syncline-storage-tests</artifactId>
   <description>The tests of pages, storage and planner, whose shared fixtures need all three.</description>

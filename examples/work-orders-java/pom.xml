@@ -14,7 +14,7 @@
     <dependency>
       <groupId>io.syncline</groupId>
       <artifactId>syncline-jdbc</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

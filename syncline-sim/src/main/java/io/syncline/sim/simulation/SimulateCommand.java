@@ -61,7 +61,7 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
       names = "--previous-release",
       paramLabel = "DIR",
       description =
-          "Start every site on the release 0.3.0 or 0.4.0 that is built in DIR, and upgrade them during each run.")
+          "Start every site on the earlier release that is built in DIR, and upgrade them during each run.")
   @Nullable Path previousHome;
 
   @Option(
