@@ -160,6 +160,7 @@ public final class RowClockStore {
         });
     runs.addRun(writer);
     clocks.flushBlocks();
+    new ChangedKeyLog(database).recordReset(rows.table().getId());
   }
 
   /** Replaces the clocks of {@code table} with those that {@code filter} writes. */
@@ -320,5 +321,6 @@ public final class RowClockStore {
     runs.getRuns().clear();
     runs.addRun(writer);
     clocks.flushBlocks();
+    new ChangedKeyLog(database).recordReset(tableId);
   }
 }
