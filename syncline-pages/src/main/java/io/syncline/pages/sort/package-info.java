@@ -1,0 +1,2 @@
+/** A stable external merge sort of records with byte keys. */
+package io.syncline.pages.sort;
