@@ -25,6 +25,9 @@ def rehearse_storm(fleet: Fleet, is_control: bool) -> None:
     output = result.stderr[-1500:] + result.stdout[-500:]
     for expected in ("pinned_backlog_s count=1", "fast_clock_backlog_s count=1", "measured_laptops=4 contents=ok"):
         check_true(expected in result.stdout, f"the report lacks {expected!r}: {output}")
+    for name in ("save_logged_s", "| A depot has every edit"):
+        line = next((line for line in result.stdout.splitlines() if line.startswith(name)), "Infinity")
+        check_true("Infinity" not in line, f"the report lacks a finite {name!r}: {output}")
     check_true((directory / "storm.svg").read_text().startswith("<svg"), "storm.svg is not an SVG document")
 
 

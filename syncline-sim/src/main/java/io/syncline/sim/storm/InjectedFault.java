@@ -26,9 +26,9 @@ record InjectedFault(Set<Integer> depotIndexes, long startMillis, long endMillis
         Long.parseLong(matcher.group(3)) * 1000);
   }
 
-  boolean affectsSync(int homeDepotIndex, LaptopTimes sync) {
-    return depotIndexes.contains(homeDepotIndex)
-        && sync.connectMillis() <= endMillis
-        && sync.connectMillis() + sync.backlogSeconds() * 1000 >= startMillis;
+  boolean affectsPeriod(int depotIndex, double periodStartMillis, double periodSeconds) {
+    return depotIndexes.contains(depotIndex)
+        && periodStartMillis <= endMillis
+        && periodStartMillis + periodSeconds * 1000 >= startMillis;
   }
 }

@@ -1,29 +1,26 @@
 package io.syncline.sim.storm;
 
+import io.syncline.cli.process.ExitCode;
 import io.syncline.core.SynclineException;
-import io.syncline.core.time.Clock;
-import io.syncline.sim.bench.FleetBuilder;
-import io.syncline.sim.bench.Timer;
-import io.syncline.sim.bench.workload.Author;
-import io.syncline.sim.bench.workload.SqlClient;
-import io.syncline.sim.bench.workload.Visibility;
-import io.syncline.sim.storm.StormRecords.DigestRecord;
-import io.syncline.sim.storm.StormRecords.Milestone;
-import io.syncline.sim.storm.StormRecords.MilestoneRecord;
-import io.syncline.storage.Replica;
+import io.syncline.sync.runtime.Address;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** One machine's part in a storm: first the preparation of its sites, then their run. */
-abstract class MachineCommand implements Callable<Integer> {
-  static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+/** Runs one machine's whole part in a storm. The same command restarts a killed depot. */
+@Command(
+    name = "machine",
+    description =
+        "Builds this machine's sites, waits for the other machines, and runs the sites. A depot runs until it is killed.")
+final class MachineCommand implements Callable<Integer> {
+  private static final String PREPARED_FILE_NAME = "prepared";
+  private static final String START_TIME_FILE_NAME = "start-time";
 
   @Option(
       names = "--bundle",
@@ -35,28 +32,31 @@ abstract class MachineCommand implements Callable<Integer> {
   @Option(
       names = "--index",
       required = true,
-      description = "Index among the machines of this kind, from 0.")
-  int index;
+      description =
+          "Index of the machine, from 0: first the depots, then the measured laptops, then the machines of the simulated ones.")
+  private int index;
 
   @Option(
       names = "--directory",
       required = true,
       paramLabel = "DIR",
       description = "Directory for the sites.")
-  Path siteRoot;
+  private Path siteRoot;
 
   @Option(
       names = "--output",
       required = true,
       paramLabel = "DIR",
       description = "Directory for the measurements.")
-  Path outputDirectory;
+  private Path outputDirectory;
 
   @Option(
-      names = "--start-time",
-      paramLabel = "EPOCH_SECONDS",
-      description = "Start of the storm. Without it, the command builds its sites and exits.")
-  private long startEpochSeconds;
+      names = "--listen-host",
+      description = "Interface on which a depot listens (default: that of its planned address).")
+  private @Nullable String listenHost;
+
+  @Option(names = "--prepare-only", description = "Builds the sites and exits.")
+  private boolean isPrepareOnly;
 
   @Option(
       names = "--timeout",
@@ -64,106 +64,76 @@ abstract class MachineCommand implements Callable<Integer> {
       description = "Limit for each wait (default: 3600).")
   private long timeoutSeconds = 3600;
 
-  abstract int countMachines(StormPlan plan);
-
-  abstract void prepareSites(StormPlan plan, Bundle bundle) throws Exception;
-
-  abstract void runSites(StormPlan plan, long startMillis) throws Exception;
+  /**
+   * Returns the start of the storm, once the machine of {@code siteRoot} has passed the barrier.
+   */
+  static long readStartMillis(Path siteRoot) throws IOException {
+    return Long.parseLong(Files.readString(siteRoot.resolve(START_TIME_FILE_NAME)));
+  }
 
   @Override
-  public final Integer call() throws Exception {
+  public Integer call() throws Exception {
     StormPlan plan = StormPlan.read(bundleDirectory);
-    if (index < 0 || index >= countMachines(plan)) {
-      throw new SynclineException(
-          "index=" + index + " is outside the plan's 0.." + (countMachines(plan) - 1));
-    }
-    if (startEpochSeconds == 0) {
+    Machine machine = createMachine(plan);
+    if (isPrepareOnly) {
       Files.createDirectories(siteRoot);
-      prepareSites(plan, new Bundle(bundleDirectory));
-    } else {
-      runSites(plan, startEpochSeconds * 1000);
+      machine.prepareSites(plan, new Bundle(bundleDirectory));
+      Files.createFile(siteRoot.resolve(PREPARED_FILE_NAME));
+      return 0;
     }
+    if (!Files.exists(siteRoot.resolve(PREPARED_FILE_NAME))) {
+      prepareInChildProcess();
+    }
+    if (!Files.exists(siteRoot.resolve(START_TIME_FILE_NAME))) {
+      Files.writeString(
+          siteRoot.resolve(START_TIME_FILE_NAME),
+          Long.toString(awaitStartMillis(plan, machine.getTimeout())));
+    }
+    long startMillis = readStartMillis(siteRoot);
+    System.out.println("start_time=" + startMillis / 1000);
+    var unused =
+        Machine.startTask(
+            "usage", new UsageRecorder(machine.getName(), outputDirectory)::recordUntilExit);
+    machine.runSites(plan, startMillis);
     return 0;
   }
 
-  Duration getTimeout() {
-    return Duration.ofSeconds(timeoutSeconds);
-  }
-
-  void appendRecord(Record record) {
-    StormRecords.appendRecord(outputDirectory, record);
-  }
-
-  void recordMilestone(String siteName, Milestone milestone) {
-    appendRecord(new MilestoneRecord(siteName, milestone, System.currentTimeMillis()));
-  }
-
-  Path getDatabaseFile(String siteName) {
-    return FleetBuilder.getDatabaseFile(siteRoot.resolve(siteName));
-  }
-
-  void waitForEdits(StormPlan plan, String siteName, List<Author> authors) throws Exception {
-    try (Visibility visibility =
-        new Visibility(plan.createWorkload(), getDatabaseFile(siteName), authors)) {
-      Timer.waitUntil(
-          siteName + " had the edits of authorCount=" + authors.size(),
-          getTimeout(),
-          POLL_INTERVAL,
-          visibility::isComplete);
+  private Machine createMachine(StormPlan plan) {
+    if (index < 0 || index >= plan.countMachines()) {
+      throw new SynclineException(
+          "index=" + index + " is outside the plan's 0.." + (plan.countMachines() - 1));
     }
-  }
-
-  /** Waits for the final save of every measured laptop, and for the final schema version. */
-  void waitForFinalState(StormPlan plan, String siteName) throws Exception {
-    try (SqlClient client = SqlClient.open(getDatabaseFile(siteName))) {
-      for (int laptopIndex = 0; laptopIndex < plan.countMeasuredLaptops(); laptopIndex++) {
-        long id = plan.getFinalSaveId(laptopIndex);
-        Timer.waitUntil(
-            siteName + " had the save id=" + id,
-            getTimeout(),
-            POLL_INTERVAL,
-            () -> client.queryLong("SELECT 1 FROM latency_probe WHERE id = ?", id) == 1);
-      }
+    Machine.Options options =
+        new Machine.Options(siteRoot, outputDirectory, Duration.ofSeconds(timeoutSeconds));
+    int laptopIndex = index - plan.depotAddresses().size();
+    int clientIndex = laptopIndex - plan.countMeasuredLaptops();
+    if (laptopIndex < 0) {
+      return new DepotMachine(index, options, listenHost);
     }
-    try (Replica replica = Replica.open(getDatabaseFile(siteName), Clock.SYSTEM)) {
-      Timer.waitUntil(
-          siteName + " had schemaVersion=" + StormPlan.FINAL_SCHEMA_VERSION,
-          getTimeout(),
-          POLL_INTERVAL,
-          () -> replica.getStatus().schemaVersion() == StormPlan.FINAL_SCHEMA_VERSION);
-    }
+    return clientIndex < 0
+        ? new LaptopMachine(laptopIndex, options)
+        : new ClientMachine(clientIndex, options);
   }
 
-  void recordDigest(String siteName) {
-    try (Replica replica = Replica.open(getDatabaseFile(siteName), Clock.SYSTEM)) {
-      appendRecord(
-          new DigestRecord(
-              siteName,
-              replica.computeDigest().hash().toString(),
-              replica.getDatabase().queryLong("SELECT count(*) FROM latency_probe")));
-    }
+  /** In this process, the heap of the preparation would take memory from the page cache. */
+  private void prepareInChildProcess() throws IOException, InterruptedException {
+    SiteProcess.runCommand(
+        SiteProcess.createLauncher(
+            List.of(
+                "bench",
+                "storm",
+                "machine",
+                "--prepare-only",
+                "--bundle=" + bundleDirectory,
+                "--index=" + index,
+                "--directory=" + siteRoot,
+                "--output=" + outputDirectory)),
+        ExitCode.DONE);
   }
 
-  static void sleepUntilEpochMillis(long epochMillis) {
-    Timer.sleepMillis(epochMillis - System.currentTimeMillis());
-  }
-
-  /** Runs {@code operation} on a daemon thread. A failure is also logged at once. */
-  static Future<Boolean> startTask(String name, Timer.Operation operation) {
-    FutureTask<Boolean> task =
-        new FutureTask<>(
-            () -> {
-              try {
-                operation.run();
-                return true;
-              } catch (Exception e) {
-                LoggerFactory.getLogger(MachineCommand.class).error("task={} failed", name, e);
-                throw e;
-              }
-            });
-    Thread thread = new Thread(task, name);
-    thread.setDaemon(true);
-    thread.start();
-    return task;
+  private long awaitStartMillis(StormPlan plan, Duration timeout) throws Exception {
+    return index == 0
+        ? StartBarrier.releaseMachines(plan, plan.getListenAddress(0, listenHost), timeout)
+        : StartBarrier.awaitRelease(Address.parse(plan.depotAddresses().get(0)), index, timeout);
   }
 }

@@ -71,6 +71,12 @@ final class PlanCommand implements Callable<Integer> {
   private int windowSeconds = 600;
 
   @Option(
+      names = "--lead-time",
+      paramLabel = "SECONDS",
+      description = "Time from the start of the depots to that of the storm (default: 120).")
+  private int leadSeconds = 120;
+
+  @Option(
       names = "--scale",
       description = "Fraction of the 2 GB base and of the edits per site (default: 1).")
   private double scale = 1;
@@ -93,10 +99,14 @@ final class PlanCommand implements Callable<Integer> {
     StormPlan plan = createFleet(new Bundle(bundleDirectory), workload);
     for (int laptopIndex = 0; laptopIndex < plan.countMeasuredLaptops(); laptopIndex++) {
       new ResultLine(Bundle.getLaptopName(laptopIndex))
+          .addField("machine_index", depotAddresses.size() + laptopIndex)
           .addField("depot_index", plan.listDepotIndexes(laptopIndex).get(0))
           .addField("connect_s", plan.drawConnectDelayMillis(laptopIndex) / 1e3)
           .print(specification.commandLine().getOut());
     }
+    new ResultLine("plan")
+        .addField("machine_count", plan.countMachines())
+        .print(specification.commandLine().getOut());
     return 0;
   }
 
@@ -171,6 +181,7 @@ final class PlanCommand implements Callable<Integer> {
         seed,
         workload.startMillis(),
         agedEditCount,
+        leadSeconds * 1000L,
         windowSeconds * 1000L,
         depotAddresses,
         clientMachineCount,

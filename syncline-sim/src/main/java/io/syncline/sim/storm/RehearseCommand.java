@@ -21,7 +21,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Runs every step of a storm on this machine, each as a process. */
+/** Runs every machine of a storm as a process on this one. */
 @Command(name = "rehearse", description = "Runs a small storm on this machine.")
 final class RehearseCommand implements Callable<Integer> {
   private static final long AGED_EDIT_COUNT = 20_000_000;
@@ -87,37 +87,38 @@ final class RehearseCommand implements Callable<Integer> {
                 "--depots=" + String.join(",", LocalCommand.findFreeAddresses(depotCount)),
                 "--laptops=" + laptopCount,
                 "--backlog-writers=" + writerCount,
+                "--lead-time=" + leadSeconds,
                 "--window=" + windowSeconds,
                 "--aged-edits=" + (long) (scale * AGED_EDIT_COUNT),
                 "--scale=" + scale)));
     StormPlan plan = StormPlan.read(directory.resolve("bundle"));
     try {
-      startAllMachines(plan, 0).forEach(RehearseCommand::awaitSuccess);
       runStorm(plan);
     } finally {
       processes.forEach(RehearseCommand::killProcessTree);
     }
-    StormReport report = new StormReport(plan, directory.resolve("output"), faults);
+    StormReport report = new StormReport(plan, directory.resolve("output"), faults, SlowLinks.NONE);
     Files.writeString(directory.resolve("storm.svg"), report.renderPlot());
     return report.printFigures(specification.commandLine().getOut()) ? 0 : 1;
   }
 
   private void runStorm(StormPlan plan) throws Exception {
-    long startEpochSeconds = System.currentTimeMillis() / 1000 + leadSeconds;
-    List<Process> machines = startAllMachines(plan, startEpochSeconds);
+    List<Process> machines = new ArrayList<>();
+    for (int index = 0; index < plan.countMachines(); index++) {
+      machines.add(startMachine(index));
+    }
     if (isDepotKilled) {
       int depotIndex = depotCount - 1;
       waitUntil(
           "the last depot had the backlog",
           machines,
-          () ->
-              StormRecords.hasRecords(
-                  getOutputDirectory("depot", depotIndex), MilestoneRecord.class));
-      MachineCommand.sleepUntilEpochMillis(startEpochSeconds * 1000 + plan.windowMillis() / 3);
+          () -> StormRecords.hasRecords(getOutputDirectory(depotIndex), MilestoneRecord.class));
+      Machine.sleepUntilEpochMillis(
+          MachineCommand.readStartMillis(getSiteRoot(depotIndex)) + plan.windowMillis() / 3);
       long killMillis = System.currentTimeMillis();
       killProcessTree(machines.get(depotIndex));
       Timer.sleepMillis(plan.windowMillis() / 3);
-      machines.set(depotIndex, startMachine("depot", depotIndex, startEpochSeconds));
+      machines.set(depotIndex, startMachine(depotIndex));
       faults.add(new InjectedFault(Set.of(depotIndex), killMillis, System.currentTimeMillis()));
     }
     waitUntil(
@@ -129,7 +130,7 @@ final class RehearseCommand implements Callable<Integer> {
                     .allMatch(
                         index ->
                             StormRecords.hasRecords(
-                                getOutputDirectory("depot", index), DigestRecord.class)));
+                                getOutputDirectory(index), DigestRecord.class)));
   }
 
   /** Fails as soon as one of {@code machines} has failed. */
@@ -138,7 +139,7 @@ final class RehearseCommand implements Callable<Integer> {
     Timer.waitUntil(
         description,
         TIMEOUT.plusSeconds(leadSeconds + 3 * windowSeconds),
-        MachineCommand.POLL_INTERVAL,
+        Machine.POLL_INTERVAL,
         () -> {
           machines.stream()
               .filter(machine -> !machine.isAlive())
@@ -155,34 +156,21 @@ final class RehearseCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Returns the depots first. With a {@code startEpochSeconds} of 0, each only builds its sites.
-   */
-  private List<Process> startAllMachines(StormPlan plan, long startEpochSeconds)
-      throws IOException {
-    List<Process> machines = new ArrayList<>();
-    for (int index = 0; index < depotCount; index++) {
-      machines.add(startMachine("depot", index, startEpochSeconds));
-    }
-    for (int index = 0; index < plan.countMeasuredLaptops(); index++) {
-      machines.add(startMachine("laptop", index, startEpochSeconds));
-    }
-    machines.add(startMachine("clients", 0, startEpochSeconds));
-    return machines;
-  }
-
-  private Process startMachine(String step, int index, long startEpochSeconds) throws IOException {
+  private Process startMachine(int index) throws IOException {
     return startStep(
-        step,
+        "machine",
         List.of(
             "--index=" + index,
-            "--directory=" + directory.resolve(step + index),
-            "--output=" + getOutputDirectory(step, index),
-            "--start-time=" + startEpochSeconds));
+            "--directory=" + getSiteRoot(index),
+            "--output=" + getOutputDirectory(index)));
   }
 
-  private Path getOutputDirectory(String step, int index) {
-    return directory.resolve("output").resolve(step + index);
+  private Path getSiteRoot(int index) {
+    return directory.resolve("machine" + index);
+  }
+
+  private Path getOutputDirectory(int index) {
+    return directory.resolve("output").resolve("machine" + index);
   }
 
   private Process startStep(String step, List<String> options) throws IOException {

@@ -43,13 +43,21 @@ final class ReportCommand implements Callable<Integer> {
           "Depot indexes, separated by commas, and the epoch seconds between which they were faulted; repeatable. Laptops of theirs that synced then are also reported apart.")
   private List<String> faults = new ArrayList<>();
 
+  @Option(
+      names = "--slow-links",
+      paramLabel = "LAPTOPS@MBIT_PER_SECOND",
+      description =
+          "Laptop indexes, separated by commas, and the speed of their links. The times in which they pull the whole log are reported apart.")
+  private @Nullable String slowLinks;
+
   @Override
   public Integer call() throws IOException {
     StormReport report =
         new StormReport(
             StormPlan.read(bundleDirectory),
             inputDirectory,
-            faults.stream().map(InjectedFault::parseFault).toList());
+            faults.stream().map(InjectedFault::parseFault).toList(),
+            slowLinks == null ? SlowLinks.NONE : SlowLinks.parseLinks(slowLinks));
     if (plotFile != null) {
       Files.writeString(plotFile, report.renderPlot());
     }

@@ -38,7 +38,7 @@ final class SiteProcess implements AutoCloseable {
       throws IOException {
     this.directory = directory;
     process = createBuilder(command, directory, options).start();
-    sampler = MachineCommand.startTask("sampler", () -> sampleUntilExit(outputDirectory));
+    sampler = Machine.startTask("sampler", () -> sampleUntilExit(outputDirectory));
   }
 
   /** Uses the installation's launcher, without the JVM options of this process. */

@@ -2,15 +2,13 @@ package io.syncline.sim.storm;
 
 import picocli.CommandLine.Command;
 
-/** The steps of a storm. Each machine runs one of them; none needs another channel. */
+/** The steps of a storm. Every machine runs {@code machine}, between one plan and one report. */
 @Command(
     name = "storm",
     description = "Reconnects a whole fleet within a few minutes, on any number of machines.",
     subcommands = {
       PlanCommand.class,
-      DepotCommand.class,
-      LaptopCommand.class,
-      ClientsCommand.class,
+      MachineCommand.class,
       ReportCommand.class,
       RehearseCommand.class
     })

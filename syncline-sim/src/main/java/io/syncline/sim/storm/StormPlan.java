@@ -8,6 +8,7 @@ import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.EditMix;
 import io.syncline.sim.bench.workload.Profile;
 import io.syncline.sim.bench.workload.Workload;
+import io.syncline.sync.runtime.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the machines of a storm agree on. Each derives its own sites and their edits from
@@ -28,6 +30,7 @@ record StormPlan(
     long seed,
     long weekStartMillis,
     long agedEditCount,
+    long leadMillis,
     long windowMillis,
     List<String> depotAddresses,
     int clientMachineCount,
@@ -45,6 +48,8 @@ record StormPlan(
   private static final long SAVE_IDS_PER_LAPTOP = 1_000_000;
   private static final String FILE_NAME = "plan.json";
   private static final int MAX_HELD_AUTHOR_COUNT = 100;
+  private static final int OBSERVED_SAVER_COUNT = 12;
+  private static final int OBSERVED_AUTHOR_COUNT = 100;
   private static final int ENROLLED_DEPOT_COUNT = 3;
 
   /** What precedes a laptop's reconnect. */
@@ -82,6 +87,39 @@ record StormPlan(
 
   int countMeasuredLaptops() {
     return depotAddresses.size() + 2;
+  }
+
+  /** Machines are numbered in this order: depots, measured laptops, simulated clients. */
+  int countMachines() {
+    return depotAddresses.size() + countMeasuredLaptops() + clientMachineCount;
+  }
+
+  /** Returns the depot's planned address, on the interface {@code listenHost} if that is given. */
+  Address getListenAddress(int depotIndex, @Nullable String listenHost) {
+    Address address = Address.parse(depotAddresses.get(depotIndex));
+    return listenHost == null ? address : new Address(listenHost, address.port());
+  }
+
+  /** Returns the other measured laptops whose saves the laptop times. */
+  List<Integer> listObservedSavers(int laptopIndex) {
+    return IntStream.range(1, Math.min(countMeasuredLaptops(), OBSERVED_SAVER_COUNT + 1))
+        .mapToObj(distance -> (laptopIndex + distance) % countMeasuredLaptops())
+        .toList();
+  }
+
+  /** Returns the other laptops whose offline edits the laptop times: its savers, and a sample. */
+  List<Integer> listObservedAuthors(int laptopIndex) {
+    int stride = Math.max(1, laptopSiteIds.size() / OBSERVED_AUTHOR_COUNT);
+    return Stream.concat(
+            listObservedSavers(laptopIndex).stream(),
+            IntStream.iterate(
+                    laptopIndex % stride,
+                    index -> index < laptopSiteIds.size(),
+                    index -> index + stride)
+                .boxed())
+        .filter(index -> index != laptopIndex)
+        .distinct()
+        .toList();
   }
 
   LaptopKind findKind(int laptopIndex) {
@@ -159,6 +197,6 @@ record StormPlan(
   /** Returns whether a batch has edits of the offline week, and not only saves of the storm. */
   boolean hasOfflineEdits(BatchHeader header) {
     return Timestamp.toEpochMillis(header.minClock())
-        <= weekStartMillis + Workload.OFFLINE_MILLIS + LaptopCommand.FAST_CLOCK_ERROR.toMillis();
+        <= weekStartMillis + Workload.OFFLINE_MILLIS + LaptopMachine.FAST_CLOCK_ERROR.toMillis();
   }
 }

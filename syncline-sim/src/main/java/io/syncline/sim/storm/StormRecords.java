@@ -46,16 +46,38 @@ final class StormRecords {
   /** The heads of a depot's log at the time when the laptop {@code siteName} was due to connect. */
   record HeadsRecord(String siteName, String depotName, Map<Long, Long> offsets) {}
 
-  /** A batch with offline edits, when it was first seen committed in a depot's own stream. */
+  /** A laptop's batch, when it was first seen committed in a depot's own stream. */
   record PushRecord(int siteId, long sequence, long editCount, long epochMillis) {}
 
   /** The quarantine of the pinned laptop when it was unpinned. */
   record QuarantineRecord(long heldEditCount) {}
 
   /**
-   * The latencies of an application's saves, without the final one, and how many attempts failed.
+   * The latencies and commit times of an application's saves, without the final one, and how many
+   * attempts failed.
    */
-  record SaveRecord(String siteName, List<Double> seconds, long failureCount) {}
+  record SaveRecord(
+      String siteName, List<Double> seconds, List<Long> commitMillis, long failureCount) {}
+
+  /** The laptop {@code observerIndex} shows an author's offline edits and its first saves. */
+  record VisibilityRecord(int observerIndex, int authorIndex, int saveCount, long epochMillis) {}
+
+  /**
+   * What a machine has used since its previous record, about a second earlier.
+   *
+   * @param cpuTicks the machine's time in each state of /proc/stat, by its name
+   * @param threadTicks the CPU time of the site's threads by name, and that of the benchmark
+   */
+  record UsageRecord(
+      String siteName,
+      long epochMillis,
+      long durationMillis,
+      Map<String, Long> cpuTicks,
+      Map<String, Long> threadTicks,
+      long diskReadByteCount,
+      long diskWrittenByteCount,
+      long diskBusyMillis,
+      long sentByteCount) {}
 
   /**
    * A simulated client whose push is acknowledged and, if it pulls, that has every offline edit.

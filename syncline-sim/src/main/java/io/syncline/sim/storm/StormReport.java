@@ -37,13 +37,15 @@ final class StormReport {
   private final StormPlan plan;
   private final StormResults results;
   private final List<InjectedFault> faults;
+  private final SlowLinks slowLinks;
   private final List<LaptopTimes> laptops;
   private final List<String> depotNames;
   private final Map<String, List<SampleRecord>> samplesBySiteName;
   private final double firstPushMillis;
   private final double lastPushMillis;
 
-  StormReport(StormPlan plan, Path directory, List<InjectedFault> faults) {
+  StormReport(StormPlan plan, Path directory, List<InjectedFault> faults, SlowLinks slowLinks) {
+    this.slowLinks = slowLinks;
     this.plan = plan;
     this.faults = faults;
     StormResults loaded = new StormResults(plan, directory);
@@ -87,9 +89,12 @@ final class StormReport {
         "pinned_held_edits",
         results.streamRecords(QuarantineRecord.class).mapToDouble(QuarantineRecord::heldEditCount));
     printSaves(output);
+    printDelays(output);
     printConvergence(output);
+    printSlowLinks(output);
     printResources(output, "depot", depotNames);
     printResources(output, "laptop", listNames(laptops.stream()));
+    new PhaseTable(plan, results, laptops, faults, slowLinks).printTable(output);
     List<String> problems = results.listProblems();
     problems.forEach(problem -> output.println("problem: " + problem));
     new ResultLine("storm")
@@ -119,13 +124,17 @@ final class StormReport {
       return kind.name().toLowerCase(Locale.ROOT);
     }
     int depotIndex = plan.listDepotIndexes(laptop.laptopIndex()).get(0);
-    return faults.stream().anyMatch(fault -> fault.affectsSync(depotIndex, laptop))
+    return faults.stream()
+            .anyMatch(
+                fault ->
+                    fault.affectsPeriod(
+                        depotIndex, (double) laptop.connectMillis(), laptop.backlogSeconds()))
         ? "fault"
         : "no_fault";
   }
 
   /** Divides by the baseline of the laptop's own machine, because machine speeds vary. */
-  private static void printTimes(PrintWriter output, String group, List<LaptopTimes> members) {
+  private void printTimes(PrintWriter output, String group, List<LaptopTimes> members) {
     BiConsumer<String, ToDoubleFunction<LaptopTimes>> printer =
         (name, figure) ->
             printDistribution(output, group + "_" + name, members.stream().mapToDouble(figure));
@@ -137,8 +146,14 @@ final class StormReport {
     printer.accept(
         "backlog_over_cold_baseline",
         laptop -> laptop.backlogSeconds() / laptop.baseline().coldSeconds());
-    printer.accept("complete_s", LaptopTimes::completeSeconds);
-    printer.accept("round_s", LaptopTimes::roundSeconds);
+    printDistribution(
+        output,
+        group + "_complete_s",
+        slowLinks.omitLaptops(members).mapToDouble(LaptopTimes::completeSeconds));
+    printDistribution(
+        output,
+        group + "_round_s",
+        slowLinks.omitLaptops(members).mapToDouble(LaptopTimes::roundSeconds));
   }
 
   private void printSaves(PrintWriter output) {
@@ -147,6 +162,47 @@ final class StormReport {
         .addPercentiles(new ResultLine("saves").addField("laptops", saves.size()), "save")
         .addField("failed", saves.stream().mapToLong(SaveRecord::failureCount).sum())
         .print(output);
+  }
+
+  private void printDelays(PrintWriter output) {
+    EditDelays delays = new EditDelays(plan, results);
+    printDistribution(
+        output, "save_logged_s", laptops.stream().flatMapToDouble(delays::streamSaveLogSeconds));
+    printDistribution(
+        output,
+        "save_visible_s",
+        slowLinks.omitLaptops(laptops).flatMapToDouble(delays::streamSaveVisibleSeconds));
+    printDistribution(
+        output,
+        "push_visible_s",
+        slowLinks.omitLaptops(laptops).flatMapToDouble(delays::streamPushVisibleSeconds));
+  }
+
+  /** The transfer time is that of the largest log, which is about what each laptop pulls. */
+  private void printSlowLinks(PrintWriter output) {
+    List<LaptopTimes> members = laptops.stream().filter(slowLinks::containsLaptop).toList();
+    if (members.isEmpty()) {
+      return;
+    }
+    long logByteCount =
+        results
+            .streamRecords(SampleRecord.class)
+            .mapToLong(SampleRecord::logByteCount)
+            .max()
+            .orElse(0);
+    new ResultLine("slow_link")
+        .addField("log_transfer_s", logByteCount * 8 / (slowLinks.megabitsPerSecond() * 1e6))
+        .print(output);
+    printDistribution(
+        output, "slow_link_complete_s", members.stream().mapToDouble(LaptopTimes::completeSeconds));
+    printDistribution(
+        output,
+        "slow_link_converged_after_last_push_s",
+        listNames(members.stream()).stream().mapToDouble(this::findConvergenceSeconds));
+  }
+
+  private double findConvergenceSeconds(String siteName) {
+    return (results.findMilestoneMillis(siteName, Milestone.CONVERGENCE) - lastPushMillis) / 1000;
   }
 
   private void printConvergence(PrintWriter output) {
@@ -158,17 +214,15 @@ final class StormReport {
             printDistribution(
                 output,
                 group + "_converged_after_last_push_s",
-                names.stream()
-                    .mapToDouble(
-                        name ->
-                            (results.findMilestoneMillis(name, Milestone.CONVERGENCE)
-                                    - lastPushMillis)
-                                / 1000));
+                names.stream().mapToDouble(this::findConvergenceSeconds));
     printer.accept("depot", depotNames);
-    printer.accept("laptop", listNames(laptops.stream()));
+    printer.accept("laptop", listNames(slowLinks.omitLaptops(laptops)));
     printer.accept(
         "caught_up_laptop",
-        listNames(laptops.stream().filter(laptop -> laptop.getCompleteMillis() <= lastPushMillis)));
+        listNames(
+            slowLinks
+                .omitLaptops(laptops)
+                .filter(laptop -> laptop.getCompleteMillis() <= lastPushMillis)));
     printDistribution(
         output,
         "simulated_pulled_after_last_push_s",
@@ -193,6 +247,17 @@ final class StormReport {
         role + "_cpu_s",
         sites.stream()
             .mapToDouble(samples -> samples.stream().mapToDouble(SampleRecord::cpuSeconds).sum()));
+    printDistribution(
+        output,
+        role + "_written_gb",
+        siteNames.stream()
+            .map(
+                name ->
+                    results.streamUsage(
+                        name,
+                        firstPushMillis,
+                        results.findMilestoneMillis(name, Milestone.CONVERGENCE)))
+            .mapToDouble(records -> MachineUsage.sumRecords(records).getWrittenByteCount() / 1e9));
     BiConsumer<String, ToDoubleFunction<SampleRecord>> printer =
         (name, byteCount) ->
             printDistribution(
@@ -218,15 +283,19 @@ final class StormReport {
     return members.map(laptop -> Bundle.getLaptopName(laptop.laptopIndex())).toList();
   }
 
-  /** Percentiles are by nearest rank. */
+  /** Returns the nearest rank of {@code sortedValues}, which must not be empty. */
+  static double getPercentile(double[] sortedValues, int percent) {
+    return sortedValues[(int) (((long) sortedValues.length * percent - 1) / 100)];
+  }
+
   private static void printDistribution(PrintWriter output, String name, DoubleStream figures) {
     double[] values = figures.sorted().toArray();
     if (values.length > 0) {
       new ResultLine(name)
           .addField("count", values.length)
           .addField("min", values[0])
-          .addField("p50", values[(values.length - 1) / 2])
-          .addField("p99", values[(values.length * 99 - 1) / 100])
+          .addField("p50", getPercentile(values, 50))
+          .addField("p99", getPercentile(values, 99))
           .addField("max", values[values.length - 1])
           .print(output);
     }

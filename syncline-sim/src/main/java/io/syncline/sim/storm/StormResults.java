@@ -7,6 +7,7 @@ import io.syncline.sim.storm.StormRecords.Milestone;
 import io.syncline.sim.storm.StormRecords.MilestoneRecord;
 import io.syncline.sim.storm.StormRecords.PushRecord;
 import io.syncline.sim.storm.StormRecords.SaveRecord;
+import io.syncline.sim.storm.StormRecords.UsageRecord;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -26,10 +29,14 @@ final class StormResults {
   private final Path directory;
   private final Map<Class<?>, List<?>> recordsByType = new HashMap<>();
   private final Map<Integer, List<PushRecord>> pushesBySiteId;
+  private final Map<String, List<UsageRecord>> usageBySiteName;
 
   StormResults(StormPlan plan, Path directory) {
     this.plan = plan;
     this.directory = directory;
+    usageBySiteName =
+        StormRecords.readRecords(directory, UsageRecord.class).stream()
+            .collect(Collectors.groupingBy(UsageRecord::siteName));
     pushesBySiteId =
         StormRecords.readRecords(directory, PushRecord.class).stream()
             .sorted(Comparator.comparingLong(PushRecord::epochMillis))
@@ -66,6 +73,28 @@ final class StormResults {
       }
     }
     return Double.POSITIVE_INFINITY;
+  }
+
+  /** Returns when each save of the laptop was first in a depot's log, in the order of the saves. */
+  List<Long> listSaveLogMillis(int laptopIndex) {
+    SortedMap<Long, PushRecord> pushesBySequence = new TreeMap<>();
+    pushesBySiteId
+        .getOrDefault(plan.laptopSiteIds().get(laptopIndex), List.of())
+        .forEach(push -> pushesBySequence.putIfAbsent(push.sequence(), push));
+    return pushesBySequence.values().stream()
+        .flatMap(push -> Stream.generate(push::epochMillis).limit(push.editCount()))
+        .skip(plan.countEditsPerSite())
+        .toList();
+  }
+
+  /** Returns the records of the site's machine whose middle lies between the two times. */
+  Stream<UsageRecord> streamUsage(String siteName, double startMillis, double endMillis) {
+    return usageBySiteName.getOrDefault(siteName, List.of()).stream()
+        .filter(
+            record -> {
+              double middleMillis = (double) record.epochMillis() - record.durationMillis() / 2.0;
+              return middleMillis >= startMillis && middleMillis < endMillis;
+            });
   }
 
   DoubleStream streamPushMillis() {

@@ -12,7 +12,10 @@ import io.syncline.sim.storm.StormRecords.Milestone;
 import io.syncline.sim.storm.StormRecords.MilestoneRecord;
 import io.syncline.sim.storm.StormRecords.PushRecord;
 import io.syncline.sim.storm.StormRecords.RoundRecord;
+import io.syncline.sim.storm.StormRecords.SampleRecord;
 import io.syncline.sim.storm.StormRecords.SaveRecord;
+import io.syncline.sim.storm.StormRecords.UsageRecord;
+import io.syncline.sim.storm.StormRecords.VisibilityRecord;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -36,10 +39,20 @@ class StormReportTest {
   /** Each author has 200 edits, and the last laptop is simulated. */
   private static final StormPlan PLAN =
       new StormPlan(
-          0.01, 1, 0, 0, 1000, List.of("127.0.0.1:7400"), 1, List.of(10), List.of(20, 21, 22, 23));
+          0.01,
+          1,
+          0,
+          0,
+          0,
+          1000,
+          List.of("127.0.0.1:7400"),
+          1,
+          List.of(10),
+          List.of(20, 21, 22, 23));
 
   @TempDir Path directory;
   private final List<Record> records = new ArrayList<>();
+  private SlowLinks slowLinks = SlowLinks.NONE;
 
   @BeforeEach
   void createRecordsOfCompleteRun() {
@@ -52,7 +65,7 @@ class StormReportTest {
       records.add(new MilestoneRecord(name, Milestone.CONNECT, 1000));
       records.add(new MilestoneRecord(name, Milestone.BACKLOG, 4000));
       records.add(new RoundRecord(name, 9000, DEPOT, false, 100));
-      records.add(new SaveRecord(name, List.of(0.1), 0));
+      records.add(new SaveRecord(name, List.of(0.1), List.of(9500L), 0));
       records.add(new DigestRecord(name, "digest", 6));
       records.add(new CheckRecord(name, 1, List.of()));
     }
@@ -107,8 +120,67 @@ class StormReportTest {
   }
 
   @Test
+  void timesSaveFromCommitUntilFirstDepotHasIt() throws IOException {
+    records.add(new PushRecord(20, 2, 1, 12_000));
+    records.add(new PushRecord(20, 2, 1, 10_000));
+    records.add(new PushRecord(21, 2, 1, 11_500));
+
+    assertThat(printReport()).contains("save_logged_s count=3 min=0.500 p50=2.000 p99=Infinity");
+  }
+
+  @Test
+  void timesVisibilityOfSaveFromTheLaterOfItsLoggingAndItsAuthorsOfflineEdits() throws IOException {
+    PLAN.laptopSiteIds()
+        .forEach(siteId -> records.add(new PushRecord(siteId, 2, 1, siteId == 20 ? 10_000 : 8000)));
+    records.add(new VisibilityRecord(1, 0, 0, 3000));
+    records.add(new VisibilityRecord(1, 0, 1, 17_000));
+    records.add(new VisibilityRecord(2, 0, 0, 20_000));
+    records.add(new VisibilityRecord(2, 0, 1, 21_000));
+
+    assertThat(printReport()).contains("save_visible_s count=2 min=1.000 p50=1.000 p99=7.000");
+  }
+
+  @Test
+  void timesVisibilityOfPushesThatFollowTheCatchUp() throws IOException {
+    records.remove(new PushRecord(23, 1, 200, 2000));
+    records.add(new PushRecord(23, 1, 200, 10_000));
+    records.add(new VisibilityRecord(0, 3, 0, 11_000));
+    records.add(new VisibilityRecord(1, 3, 0, 14_000));
+
+    assertThat(printReport()).contains("push_visible_s count=3 min=1.000 p50=4.000 p99=Infinity");
+  }
+
+  @Test
+  void countsSlowLinkForBacklogAndReportsItsCatchUpApart() throws IOException {
+    slowLinks = SlowLinks.parseLinks("0@8");
+    records.add(new SampleRecord(DEPOT, 3000, 1, 0, 0, 0, 5_000_000, 0));
+
+    assertThat(printReport())
+        .contains("all_backlog_s count=1", "slow_link_complete_s count=1", "log_transfer_s=5.000")
+        .doesNotContain("all_complete_s");
+  }
+
+  @Test
+  void sumsUsageOfEachPhaseAndExplainsTheLastSite() throws IOException {
+    records.add(new MilestoneRecord(DEPOT, Milestone.CONVERGENCE, 4000));
+    for (long epochMillis = 2000; epochMillis <= 6000; epochMillis += 1000) {
+      Map<String, Long> cpuTicks = Map.of("user", 100L, "steal", 60L, "idle", 40L);
+      records.add(
+          new UsageRecord(
+              DEPOT, epochMillis, 1000, cpuTicks, Map.of("merge", 80L), 0, 1_000_000_000, 250, 0));
+    }
+
+    assertThat(printReport("0@3-9"))
+        .contains(
+            "depot_written_gb count=1 min=2.000",
+            "| 1 | 1.0 s | 2.0 s | 2.0 s | 2.0 s | 0.0 s | 50% computing,",
+            "| merge 40% | 25% busy; 0.0 GB read, 2.0 written",
+            "| headquarters: a fault, lost 30% to its host, 20% waiting |");
+  }
+
+  @Test
   void reportsLostSave() throws IOException {
-    records.add(new SaveRecord(LAPTOP, List.of(), 0));
+    records.add(new SaveRecord(LAPTOP, List.of(), List.of(), 0));
 
     assertThat(printReport()).contains("saved rows: expected=7, actual=6", "contents=failed");
   }
@@ -141,7 +213,10 @@ class StormReportTest {
     records.forEach(record -> StormRecords.appendRecord(recordDirectory, record));
     StringWriter text = new StringWriter();
     new StormReport(
-            PLAN, recordDirectory, Stream.of(faults).map(InjectedFault::parseFault).toList())
+            PLAN,
+            recordDirectory,
+            Stream.of(faults).map(InjectedFault::parseFault).toList(),
+            slowLinks)
         .printFigures(new PrintWriter(text));
     return text.toString();
   }

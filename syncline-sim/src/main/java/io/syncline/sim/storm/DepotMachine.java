@@ -15,34 +15,26 @@ import io.syncline.storage.log.LoggedBatch;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.CredentialsFile;
-import io.syncline.sync.runtime.Address;
 import io.syncline.sync.site.SiteLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
-/** Runs the shipped {@code serve}, and observes its files. The same command restarts it. */
-@Command(name = "depot", description = "Builds a depot, or runs 'serve' on it until it is killed.")
-final class DepotCommand extends MachineCommand {
+/** Runs the shipped {@code serve}, and observes its files. */
+final class DepotMachine extends Machine {
   private static final long PUSH_POLL_MILLIS = 25;
   private static final double MIGRATION_WINDOW_FRACTION = 0.25;
 
-  @Option(
-      names = "--listen-host",
-      description = "Interface to listen on (default: that of the planned address).")
-  private @Nullable String listenHost;
+  private final @Nullable String listenHost;
 
-  @Override
-  int countMachines(StormPlan plan) {
-    return plan.depotAddresses().size();
+  DepotMachine(int index, Options options, @Nullable String listenHost) {
+    super(index, options);
+    this.listenHost = listenHost;
   }
 
   @Override
@@ -58,18 +50,15 @@ final class DepotCommand extends MachineCommand {
 
   @Override
   void runSites(StormPlan plan, long startMillis) throws Exception {
-    Address address = Address.parse(plan.depotAddresses().get(index));
-    Address listenAddress =
-        new Address(Objects.requireNonNullElse(listenHost, address.host()), address.port());
     try (SiteProcess server =
         new SiteProcess(
             outputDirectory,
             "serve",
             getDirectory(),
             "--listen",
-            listenAddress.toString(),
+            plan.getListenAddress(index, listenHost).toString(),
             "--advertise",
-            address.toString())) {
+            plan.depotAddresses().get(index))) {
       if (server.getOutputReader().readLine() == null) {
         throw new SynclineException("serve exited on " + getName() + "; its error is above");
       }
@@ -153,7 +142,7 @@ final class DepotCommand extends MachineCommand {
             batch != null;
             batch = cursor.readNextBatch()) {
           BatchHeader header = Batch.decode(batch.encoded()).header();
-          if (plan.hasOfflineEdits(header) && !plan.writerSiteIds().contains(header.siteId())) {
+          if (!plan.writerSiteIds().contains(header.siteId())) {
             appendRecord(
                 new PushRecord(header.siteId(), header.sequence(), header.editCount(), nowMillis));
           }
@@ -168,7 +157,8 @@ final class DepotCommand extends MachineCommand {
     return StreamLog.open(new SiteLayout(getDirectory()).getLogFile(), Clock.SYSTEM);
   }
 
-  private String getName() {
+  @Override
+  String getName() {
     return Bundle.getDepotName(index);
   }
 

@@ -27,18 +27,18 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.LoggerFactory;
-import picocli.CommandLine.Command;
 
 /** Runs one machine's simulated clients in one process. */
-@Command(
-    name = "clients",
-    description = "Encodes the batches of this machine's simulated laptops, or runs those laptops.")
-final class ClientsCommand extends MachineCommand {
+final class ClientMachine extends Machine {
   private static final String BATCH_FILE_NAME = "offline-batch";
 
+  ClientMachine(int index, Options options) {
+    super(index, options);
+  }
+
   @Override
-  int countMachines(StormPlan plan) {
-    return plan.clientMachineCount();
+  String getName() {
+    return "clients" + index;
   }
 
   /** Each client gets its identity, its batch and a copy of one joined device's control records. */
@@ -115,7 +115,7 @@ final class ClientsCommand extends MachineCommand {
               .startClient()
               .get(getTimeout().toSeconds(), TimeUnit.SECONDS));
     } catch (ExecutionException | TimeoutException e) {
-      LoggerFactory.getLogger(ClientsCommand.class).error("laptopIndex={} failed", laptopIndex, e);
+      LoggerFactory.getLogger(ClientMachine.class).error("laptopIndex={} failed", laptopIndex, e);
     }
   }
 }

@@ -33,17 +33,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import picocli.CommandLine.Command;
 
 /** Runs the shipped watcher on one full replica, beside an application that saves and queries. */
-@Command(
-    name = "laptop",
-    description =
-        "Builds a laptop and times the baseline, or runs 'sync --watch' on it and checks it.")
-final class LaptopCommand extends MachineCommand {
+final class LaptopMachine extends Machine {
   static final Duration FAST_CLOCK_ERROR = Duration.ofHours(2);
 
   /** With 120 laptops, this gives the transaction rate of the whole fleet on a working day. */
@@ -52,9 +48,8 @@ final class LaptopCommand extends MachineCommand {
   private static final Duration QUERY_INTERVAL = Duration.ofMillis(20);
   private static final int BASELINE_RUN_COUNT = 2;
 
-  @Override
-  int countMachines(StormPlan plan) {
-    return plan.countMeasuredLaptops();
+  LaptopMachine(int index, Options options) {
+    super(index, options);
   }
 
   @Override
@@ -144,13 +139,21 @@ final class LaptopCommand extends MachineCommand {
       sleepUntilEpochMillis(startMillis + plan.drawConnectDelayMillis(index));
       recordMilestone(getName(), Milestone.CONNECT);
       try (SiteProcess watcher = startWatcher()) {
+        List<Long> commitMillis = new ArrayList<>();
         ProbeWriter application =
-            new ProbeWriter(client, plan.getFinalSaveId(index) + 1, SAVE_INTERVAL, id -> {});
+            new ProbeWriter(
+                client,
+                plan.getFinalSaveId(index) + 1,
+                SAVE_INTERVAL,
+                id -> commitMillis.add(System.currentTimeMillis()));
         Future<Boolean> round = startTask("round", () -> recordFirstRound(watcher));
         Future<Boolean> merges = startTask("merges", () -> recordMerges(database, round));
         Timer.waitUntil(
             getName() + " had the backlog", getTimeout(), QUERY_INTERVAL, backlog::isComplete);
         recordMilestone(getName(), Milestone.BACKLOG);
+        VisibilityRecorder recorder = new VisibilityRecorder(plan, index, file, outputDirectory);
+        Future<Boolean> visibility =
+            startTask("visibility", () -> recorder.recordUntilFinalSaves(startMillis));
         Future<Boolean> convergence =
             startTask(
                 "convergence",
@@ -164,11 +167,14 @@ final class LaptopCommand extends MachineCommand {
             startTask(
                 "output", () -> watcher.getOutputReader().lines().forEach(System.out::println));
         sleepUntilEpochMillis(startMillis + plan.windowMillis());
-        appendRecord(new SaveRecord(getName(), application.stop(), application.getFailureCount()));
+        appendRecord(
+            new SaveRecord(
+                getName(), application.stop(), commitMillis, application.getFailureCount()));
         convergence.get();
         // Digests follow the last final save, so that they slow no laptop that is still pulling.
         finalClient.insertProbe(plan.getFinalSaveId(index));
         waitForFinalState(plan, getName());
+        visibility.get(getTimeout().toSeconds(), TimeUnit.SECONDS);
         waitForAcknowledgement();
       }
     }
@@ -219,7 +225,8 @@ final class LaptopCommand extends MachineCommand {
     return new SiteProcess(outputDirectory, "sync", getDirectory(), "--watch", "--json");
   }
 
-  private String getName() {
+  @Override
+  String getName() {
     return Bundle.getLaptopName(index);
   }
 
