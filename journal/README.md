@@ -154,6 +154,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Acceptance testing](acceptance-testing.md) | What did use through the command line alone find? |
 | [Benchmark method](benchmark-method.md), and its faults in [aging](aged-benchmark-differs-from-depot.md) and [growth](growth-benchmark-holds-batches.md) | How do the benchmarks get their data, baseline and verdict? |
 | [The storm with default settings](storm-defaults.md) | What do the shipped commands do in a full storm, and how does a late laptop get its backlog first? |
+| [The storm of 0.5.0](storm-0.5.0.md), and [on the way to 0.6.0](storm-0.6.0.md) | With faults, how far is each phase from its limit, and what did each change gain? |
 | [Where a storm's time goes](storm-time-breakdown.md) | How far is each phase from the hardware's limit, and who is last? |
 | [Storm](storm.md), with the results of [0.1.0](storm-results.md) and [0.2.0](storm-rehearsals.md) | What happens when a whole fleet reconnects? |
 | [Costs of the fixes of 0.5.0](fix-costs-0.5.0.md) | Did they slow the reconnect or the catch-up? |
