@@ -12,6 +12,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario, wait_until
 from support.clocks import stop_server
 from support.partitions import get_jobs, start_regional_fleet
+from support.restores import restore_without_log
 from support.sync_processes import try_sync
 
 
@@ -25,7 +26,7 @@ def change_subscription(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_device("ana")
     wait_until(lambda: try_sync(fleet, "cleo") and get_jobs(fleet, "cleo")["northland"] == "done", "cleo has the write")
     stop_server(fleet, "hq")
-    fleet.run_command("restore", "hq", backup_file)
+    restore_without_log(fleet, "hq", backup_file)
     fleet.start_server("hq")
     if not is_control:
         for path in (fleet.root / "cleo").glob("log.db*"):

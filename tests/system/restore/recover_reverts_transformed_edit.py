@@ -7,6 +7,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, HEADQUARTERS, run_scenario, wait_until
 from support.recovery import JOB_SQL, advance_clocks, stop_server, try_sync_all
+from support.restores import restore_without_log
 
 PRICE_QUERY = "SELECT price, cents FROM job WHERE id = 1"
 
@@ -24,7 +25,7 @@ def recover_after_late_edit(fleet: Fleet, is_control: bool) -> None:
         fleet.sync_device("a")
 
     stop_server(fleet, HEADQUARTERS)
-    fleet.run_command("restore", HEADQUARTERS, fleet.root / "hq.backup")
+    restore_without_log(fleet, HEADQUARTERS, fleet.root / "hq.backup")
     (fleet.root / "a/log.db").unlink()  # No log has the lost edits, as after 64 MiB of traffic.
     fleet.start_server(HEADQUARTERS)
     fleet.run_command("sql", "late", "UPDATE job SET price = 11 WHERE id = 1")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B1, D1, X2: a `restore` over a depot keeps the edits that its log has and `data.db` has not merged, or names their loss.
+"""B1, D1, X2: a `restore` over a depot keeps the edits that its log has and `data.db` has not merged.
 
 The fleet's only depot acknowledges an edit of a laptop that is then stolen. Its `data.db` is corrupt, and the operator
 restores the backup, which keeps the log. Trigger: the operator repeats the command before the depot has started.
@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_true, run_scenario, wait_until
+from fleet import Fleet, check_equal, run_scenario, wait_until
 from support.sync_processes import JOB_SQL, corrupt_table, stop_server, try_sync
 
 STATE_QUERY = "SELECT state FROM job WHERE id = 1"
@@ -33,11 +33,11 @@ def restore_backup(fleet: Fleet) -> str:
     return " ".join(fleet.run_command("restore", "hq", fleet.root / "hq.backup").stderr.split())
 
 
-def check_edit_kept_or_reported(fleet: Fleet, output: str) -> None:
+def check_edit_kept(fleet: Fleet, output: str) -> None:
     fleet.start_server("hq")
     wait_until(lambda: try_sync(fleet, "ben").returncode == 0, "ben syncs")
     rows = fleet.query_rows("ben", STATE_QUERY)
-    check_true(rows == [("done",)] or "log.db" in output, f"the edit is kept or reported: {rows=}, {output=}")
+    check_equal(rows, [("done",)], f"the state at ben ({output=})")
 
 
 def repeat_restore(fleet: Fleet, is_control: bool) -> None:
@@ -47,7 +47,7 @@ def repeat_restore(fleet: Fleet, is_control: bool) -> None:
     output = restore_backup(fleet)
     if not is_control:
         output += restore_backup(fleet)
-    check_edit_kept_or_reported(fleet, output)
+    check_edit_kept(fleet, output)
 
 
 if __name__ == "__main__":

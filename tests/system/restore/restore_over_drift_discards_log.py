@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""B1, D1, X4: a `restore` over a depot with drift keeps the edits that only its log has, or names their loss.
+"""B1, D1, X4: a `restore` over a depot with drift keeps the edits that only its log has.
 
 An application alters a table of the fleet's only depot, which stops its merges. The depot then acknowledges an edit of
 a laptop that is stolen. Trigger: the operator restores the backup. In the control the operator runs `repair`.
@@ -11,7 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, run_scenario
 from repeated_restore_discards_kept_log import (
-    check_edit_kept_or_reported,
+    check_edit_kept,
     prepare_fleet,
     push_edit_and_lose_author,
     restore_backup,
@@ -25,11 +25,7 @@ def restore_over_drift(fleet: Fleet, is_control: bool) -> None:
     if is_control:
         fleet.run_command("repair", "hq", expected_code=None)
     output = "" if is_control else restore_backup(fleet)
-    if not is_control:
-        script = fleet.root / "missing.sql"
-        fleet.run_command("export", "hq/replaced-1", script, "--missing-from", fleet.root / "hq")
-        fleet.run_command("sql", "hq", "--", script.read_text())
-    check_edit_kept_or_reported(fleet, output)
+    check_edit_kept(fleet, output)
 
 
 run_scenario(restore_over_drift)

@@ -7,6 +7,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, run_scenario, wait_until
 from support.migrations import delay_migration_commit
+from support.restores import restore_without_log
 
 SCHEMA = """
 CREATE TABLE tariff(id INTEGER PRIMARY KEY, cents INTEGER);
@@ -34,7 +35,7 @@ def restore_backup_from_migration(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_device("a", "north")
     wait_until(lambda: (1, 7250) in fleet.query_rows("hq", QUERY), "hq has the update")
     fleet.kill_server("hq")
-    fleet.run_command("restore", "hq", backup_path)
+    restore_without_log(fleet, "hq", backup_path)
     fleet.execute_sql("hq", "INSERT INTO tariff VALUES (2, 6000)")  # Any write before `serve` starts.
     fleet.start_server("hq")
     fleet.sync_all()

@@ -11,6 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario, wait_until
 from support.clocks import JOB_SCHEMA_SQL, NOTE_SQL, stop_server
+from support.restores import restore_without_log
 from support.row_history import wait_for_note
 from support.sync_processes import try_sync
 
@@ -26,7 +27,7 @@ def sync_after_restore(fleet: Fleet, is_control: bool) -> None:
     for site in "ana", "cleo":
         wait_until(lambda: try_sync(fleet, site) and fleet.query_rows(site, NOTE_SQL) == [("ana",)], f"{site} syncs")
     stop_server(fleet, "hq")
-    fleet.run_command("restore", "hq", backup_file)
+    restore_without_log(fleet, "hq", backup_file)
     for site in "hq", "depot":
         fleet.start_server(site)
     if not is_control:

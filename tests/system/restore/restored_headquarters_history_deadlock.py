@@ -8,6 +8,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario, wait_until
+from support.restores import restore_without_log
 
 
 def restore_old_backup(fleet: Fleet, is_control: bool) -> None:
@@ -42,7 +43,7 @@ def restore_old_backup(fleet: Fleet, is_control: bool) -> None:
     fleet.kill_server("north")
     for path in (fleet.root / "north").glob("log.db*"):  # Has the effect of the log's retention.
         path.unlink()
-    fleet.run_command("restore", "hq", fleet.root / "hq.backup")
+    restore_without_log(fleet, "hq", fleet.root / "hq.backup")
     fleet.start_server("north")
     fleet.start_server("hq")
     fleet.execute_sql("hq", "INSERT INTO job VALUES (4, 0)")

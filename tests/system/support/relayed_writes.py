@@ -10,6 +10,7 @@ from support.clocks import (
     collect_row_clocks,
     stop_server,
 )
+from support.restores import restore_without_log
 
 
 def lose_relayed_write(fleet: Fleet, is_control: bool) -> None:
@@ -23,7 +24,7 @@ def lose_relayed_write(fleet: Fleet, is_control: bool) -> None:
     fleet.sync_device("ana")
     fleet.sync_device("cleo")
     stop_server(fleet, "hq")
-    fleet.run_command("restore", "hq", backup_file)
+    restore_without_log(fleet, "hq", backup_file)
     fleet.start_server("hq")
     for _ in range(2):
         clocks.advance_time(7 * DAY_S)

@@ -12,6 +12,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import LAUNCHER, Fleet, check_equal, get_previous_launcher, run_scenario, wait_until
 from support.migrations import VERSION_QUERY
+from support.restores import restore_without_log
 from support.sync_processes import try_sync
 
 SCHEMA_SQL = """
@@ -56,7 +57,7 @@ def restore_headquarters(fleet: Fleet, is_control: bool) -> None:
     fleet.kill_server("hq")
     fleet.kill_server("north")
     fleet.launcher = LAUNCHER
-    fleet.run_command("restore", "hq", fleet.root / "hq.backup")
+    restore_without_log(fleet, "hq", fleet.root / "hq.backup")
     fleet.start_server("south")
     fleet.start_server("hq")
     deadline = time.monotonic() + OBSERVATION_S

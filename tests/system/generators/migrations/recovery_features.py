@@ -15,6 +15,7 @@ from support.recovery import corrupt_table
 from support.migrations import VERSION_QUERY, delay_migration_commit, hold_migrate_prompt
 from statement_features import format_rebuild
 from support.page_writer import format_series, start_sync
+from support.restores import restore_without_log
 
 
 class EditedTableFeature(HistoryFeature):
@@ -142,7 +143,7 @@ class InterruptedBackfill(EditedTableFeature):
             if fault == "restore":
                 self.wait_for_rows("south")
                 fleet.kill_server("hq")
-                fleet.run_command("restore", "hq", backup_file)
+                restore_without_log(fleet, "hq", backup_file)
             self.history.script.append(f"-- hq: {fault}\n")
             self.sync_with_isolated_depot("estimator", "south")
             self.commit_edits("estimator", self.generate_update("note") + self.generate_edits())

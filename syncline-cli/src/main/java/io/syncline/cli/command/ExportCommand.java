@@ -120,6 +120,21 @@ final class ExportCommand extends BaseCommand {
     }
   }
 
+  /** The script is made from {@code replica}, and a site merges an edit after it has logged it. */
+  private void mergeLog(Replica replica) {
+    SiteLayout layout = new SiteLayout(directory);
+    if (Files.isRegularFile(layout.getLogFile()) && Files.isRegularFile(layout.getControlFile())) {
+      try (Site site = Site.open(directory, getContext().clock())) {
+        site.mergeLog(replica);
+      } catch (SynclineException e) {
+        printWarning(
+            Text.format(
+                "the script lacks any edit that only %s has: %s",
+                layout.getLogFile(), e.getMessage()));
+      }
+    }
+  }
+
   private void writeScript(Replica replica, OutputStream stream) throws IOException {
     PrintWriter output = new PrintWriter(stream, false, StandardCharsets.UTF_8);
     if (otherDirectory != null) {
@@ -132,6 +147,7 @@ final class ExportCommand extends BaseCommand {
                   otherDirectory, otherReplica.getSubscription()));
         }
         copySignedRecords(other);
+        mergeLog(replica);
         editCount =
             EditExporter.exportMissingEdits(
                 replica,

@@ -5,6 +5,7 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.salvage.DeferredEditMarker;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Backup;
+import io.syncline.sync.site.ReplacedLog;
 import io.syncline.sync.site.Site;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,7 @@ final class RestoreCommand extends BaseCommand {
       }
     }
     replacedFiles.ifPresent(replaced -> printWarning(describeReplacedFiles(replaced)));
+    ReplacedLog.listPending(directory).forEach(log -> printWarning(log.formatWarning()));
     return ExitCode.DONE;
   }
 

@@ -279,6 +279,58 @@ class StreamLogTest {
     assertThat(log.getHeadOffset(STREAM_ID)).isZero();
   }
 
+  @Test
+  void importsEveryRecordBeforeTheFirstRejectedOrDamagedEntry() {
+    SplittableRandom random = new SplittableRandom(1);
+    int[] boundaries = {0, 2, 3, 7, 8, 12, 20};
+    appendRanges(boundaries);
+    executeSql("CREATE TABLE intact AS SELECT * FROM stream_range");
+    for (int caseIndex = 0; caseIndex < 60; caseIndex++) {
+      int headOffset = random.nextInt(8);
+      int rejectedOffset = random.nextInt(headOffset, 30);
+      int damagedOffset = random.nextInt(8, 30);
+      executeSql(
+          "REPLACE INTO stream_range SELECT * FROM intact; DELETE FROM stream_range WHERE "
+              + damagedOffset
+              + " BETWEEN start_offset AND end_offset - 1");
+      int endOffset = Math.min(rejectedOffset, damagedOffset);
+      int expectedOffset =
+          Arrays.stream(boundaries)
+              .filter(offset -> offset <= endOffset)
+              .reduce(headOffset, Math::max);
+      try (StreamLog target = StreamLog.open(directory.resolve(caseIndex + ".db"), clock)) {
+        if (headOffset > 0) {
+          target.appendRange(createRange(0, headOffset));
+        }
+
+        LogImport.Result result =
+            new LogImport(log, target, batch -> batch.readAll()[0] != rejectedOffset)
+                .importStreams();
+
+        assertThat(target.getHeadOffset(STREAM_ID))
+            .as("caseIndex=%d", caseIndex)
+            .isEqualTo(expectedOffset);
+        assertThat(result.hasPostponedEntries() || result.hasLostEntries())
+            .as("caseIndex=%d", caseIndex)
+            .isEqualTo(expectedOffset < 20);
+      }
+    }
+  }
+
+  @Test
+  void importsRecordsBeyondAGapAndReportsIt() {
+    appendRanges(0, 4, 9);
+    log.restartStream(STREAM_ID, 4);
+    try (StreamLog target = StreamLog.open(directory.resolve("target.db"), clock)) {
+      assertThat(new LogImport(log, target, batch -> true).importStreams().hasLostEntries())
+          .isTrue();
+
+      target.appendRange(createRange(0, 4));
+
+      assertThat(target.getHeadOffset(STREAM_ID)).isEqualTo(9);
+    }
+  }
+
   private void appendRanges(int... boundaries) {
     for (int index = 1; index < boundaries.length; index++) {
       log.appendRange(createRange(boundaries[index - 1], boundaries[index]));

@@ -64,6 +64,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final PackScheduler packScheduler;
   private final LiveForwarder liveForwarder;
   private final PublicationRecovery publicationRecovery;
+  private final ReplacedLogImporter replacedLogImporter;
   private final DepotComparisons comparisons;
   private final FeatureLevelRaiser featureLevelRaiser;
   private final StatsCollector statistics;
@@ -110,6 +111,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
         new LiveForwarder(
             services.getEnvironment().getEventLoop(), services.getClock(), this::deliverAdvances);
     publicationRecovery = new PublicationRecovery(services);
+    replacedLogImporter = new ReplacedLogImporter(services);
     featureLevelRaiser = new FeatureLevelRaiser(services);
     statistics = new StatsCollector(services);
     comparisons = new DepotComparisons(this, services);
@@ -380,6 +382,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   @Override
   public void applyControlRecords() {
     if (isRunning) {
+      replacedLogImporter.importDueEntries();
       gossip.updatePeers();
       gossip.getDialer().dialNeighbors();
       services.getApplier().requestStep();

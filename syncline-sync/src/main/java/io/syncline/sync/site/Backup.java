@@ -12,8 +12,8 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.RestoredEdits;
 import io.syncline.storage.integrity.FileWarnings;
 import io.syncline.storage.integrity.TableCheck;
+import io.syncline.storage.log.LogImport;
 import io.syncline.storage.log.StreamLog;
-import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.StorageExecutors;
 import io.syncline.storage.rebuild.LogReplay;
 import io.syncline.storage.salvage.DeferredEditMarker;
@@ -113,8 +113,8 @@ public final class Backup {
 
   /**
    * Restores a backup into a new or empty directory, or over a stopped copy of the same site. In
-   * that case the site keeps its unsent edits, and its files are copied to a subdirectory {@code
-   * replaced-N}.
+   * that case the site keeps its unsent edits and a depot's log, and its files are copied to a
+   * subdirectory {@code replaced-N}.
    */
   public static Optional<ReplacedFiles> restoreBackup(Path directory, Path file, Clock clock) {
     SiteLayout layout = new SiteLayout(directory);
@@ -148,10 +148,10 @@ public final class Backup {
     SiteLayout previous = replacement.copyLockedDatabases(replaced.losses());
     Files.copy(layout.getIdentityFile(), previous.getIdentityFile());
     keepSignedRecords(previous, staged, clock);
+    if (!importPreviousLog(previous, staged, clock)) {
+      replaced.losses().add("the edits since the backup that only log.db has");
+    }
     try (Replica replica = Replica.open(staged.getDatabaseFile(), clock)) {
-      if (isOnlyLogReadable(previous) && !tryKeepLog(previous, staged, replica)) {
-        replaced.losses().add("the edits since the backup that only log.db has");
-      }
       if (DatabaseFiles.hasContent(previous.getDatabaseFile())) {
         replaced
             .losses()
@@ -166,9 +166,6 @@ public final class Backup {
       FileWarnings.recordReplacementLosses(
           replica.getDatabase(), replaced.directory(), replaced.losses(), clock.getEpochMillis());
       replica.getOutbox().tryRecordClockSample(); // It must follow the edits of both files.
-    }
-    if (!Files.exists(staged.getLogFile())) {
-      StreamLog.open(staged.getLogFile(), clock).close();
     }
     DropArchiveEntries.moveMissingFiles(
         staged.getDropArchiveDirectory(), layout.getDropArchiveDirectory());
@@ -190,56 +187,19 @@ public final class Backup {
   }
 
   /**
-   * Returns whether {@code site} is a depot whose log can have the last readable copy of an edit
-   * that it has acknowledged. From an intact {@code data.db}, export and recover take such edits.
+   * Gives a {@code staged} depot the entries of its {@code previous} log, which it merges when it
+   * starts. Returns false if any of them is unreadable.
    */
-  private static boolean isOnlyLogReadable(SiteLayout site) {
-    CredentialsFile identity = CredentialsFile.read(site.getIdentityFile());
-    return identity.credentials().certificate().identity().role().isDepot()
-        && DatabaseFiles.hasContent(site.getLogFile())
-        && !isIntact(site.getDatabaseFile());
-  }
-
-  private static boolean isIntact(Path file) {
-    try {
-      return DatabaseFiles.hasContent(file) && CorruptReplica.findDefect(file).isEmpty();
-    } catch (StorageException e) {
-      return false;
-    }
-  }
-
-  /**
-   * Gives {@code staged} the {@code previous} log, from which the depot merges when it starts.
-   * Returns false if it lacks entries of that log afterwards: the log is damaged, does not continue
-   * {@code restored}, or can depend on publications that the restore does not keep.
-   */
-  private static boolean tryKeepLog(SiteLayout previous, SiteLayout staged, Replica restored) {
-    Clock clock = restored.getSchema().getClock();
-    if (!isIntact(previous.getLogFile())) {
-      return false;
-    }
-    try (StreamLog log = StreamLog.open(previous.getLogFile(), clock);
-        StreamLog stagedLog = StreamLog.open(staged.getLogFile(), clock)) {
-      VersionVector heads = log.getHeads();
-      VersionVector applied = new VersionVector(restored.getAppliedVector());
-      if (stagedLog.getHeads().covers(heads)) {
+  private static boolean importPreviousLog(SiteLayout previous, SiteLayout staged, Clock clock) {
+    try (Site site = Site.open(staged.directory(), clock);
+        StreamLog log = site.openLog()) {
+      if (!site.getIdentity().role().isDepot()) {
         return true;
-      } else if (!heads.covers(stagedLog.getHeads())
-          || !applied.listMissing(heads).stream().allMatch(log::containsInterval)
-          || !readChainHash(previous, clock).equals(readChainHash(staged, clock))) {
-        return false;
       }
-    } catch (SynclineException e) {
-      return false;
-    }
-    copyLog(previous, staged);
-    return true;
-  }
-
-  private static Hash readChainHash(SiteLayout site, Clock clock) {
-    CredentialsFile identity = CredentialsFile.read(site.getIdentityFile());
-    try (ControlStore store = ControlStore.open(site.getControlFile(), identity, clock)) {
-      return store.refreshView().getChainHash();
+      ReplacedLog previousLog = new ReplacedLog(previous.directory());
+      LogImport.Result result = previousLog.importEntries(log, site.getControlStore(), clock);
+      previousLog.updateMarker(result);
+      return !result.hasLostEntries();
     }
   }
 

@@ -50,15 +50,21 @@ final class FleetIdentity {
 
   /** The mark of {@code log.db} is its {@code application_id}: 31 bits of the digest, and a 1. */
   void checkLog(Path file, Clock clock) {
+    if (!isOwnLog(file, clock)) {
+      throw createForeignFileError(file, "belongs to another fleet");
+    }
+  }
+
+  /** A log without a fleet id gets this fleet's. */
+  boolean isOwnLog(Path file, Clock clock) {
     int expectedId = (int) fleetId.low() | 1;
     try (Database database = Database.open(file, clock)) {
       long storedId = database.queryLong("PRAGMA application_id");
       if (storedId == 0) {
         database.runInTransaction(
             () -> database.executeScript("PRAGMA application_id = " + expectedId));
-      } else if (storedId != expectedId) {
-        throw createForeignFileError(file, "belongs to another fleet");
       }
+      return storedId == 0 || storedId == expectedId;
     }
   }
 

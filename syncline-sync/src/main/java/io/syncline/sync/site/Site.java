@@ -266,6 +266,11 @@ public final class Site implements AutoCloseable {
         replica, createLogReplay(layout, controlStore, clock), this::installMigrations, scope);
   }
 
+  /** Merges the entries of this site's log that {@code replica} lacks. Blocks. */
+  public void mergeLog(Replica replica) {
+    createLogReplay(layout, controlStore, clock).mergeLog(replica);
+  }
+
   static LogReplay createLogReplay(SiteLayout layout, ControlStore store, Clock clock) {
     // The fleet keeps every range of a revoked depot that an unrevoked one holds.
     IntPredicate isDistrusted =

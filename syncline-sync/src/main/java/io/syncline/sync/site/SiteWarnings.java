@@ -27,6 +27,7 @@ public final class SiteWarnings {
     } catch (IOException e) {
       warnings.add("cannot check for the unsent edits that a restore has deferred: " + e);
     }
+    ReplacedLog.listPending(site.getDirectory()).forEach(log -> warnings.add(log.formatWarning()));
     warnings.addAll(listFileWarnings(site, replica));
     warnings.addAll(TriggerFailureLog.listWarnings(replica.getDatabase()));
     createViolationReview(replica).findWarning().ifPresent(warnings::add);
