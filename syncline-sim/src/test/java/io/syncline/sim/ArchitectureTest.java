@@ -1,6 +1,10 @@
 package io.syncline.sim;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,9 +16,24 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.syncline.core.row.RowState;
 import io.syncline.pages.PageTransaction;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.component.ComponentTable;
+import io.syncline.storage.component.MergeObserver;
+import io.syncline.storage.component.ReplicaComponent;
+import io.syncline.storage.component.RowObserver;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.row.TableRows;
 import io.syncline.storage.row.TableWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -96,6 +115,58 @@ class ArchitectureTest {
         .containsOnly("SqlTableWriter", "DeferredValues", "RowRecovery");
     assertThat(listCallerNames(PageTransaction.class, "putRows", "putLastRows"))
         .containsOnly("PageMerge", "PageTableWriter", "PageInternalRowWriter");
+  }
+
+  @Test
+  void keepsTablesPrivateToTheirComponent() throws IOException {
+    Map<Path, String> textsByFile = new HashMap<>();
+    for (String module : List.of("storage", "planner", "sync", "driver", "cli")) {
+      try (Stream<Path> files = Files.walk(Path.of("../syncline-" + module, "src/main/java"))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          textsByFile.put(file, Files.readString(file));
+        }
+      }
+    }
+    Set<String> foreignUses = new TreeSet<>();
+    for (ReplicaComponent component : ReplicaComponents.ALL) {
+      String packagePath = component.getClass().getPackageName().replace('.', '/');
+      for (ComponentTable table : component.getTables()) {
+        Pattern name = Pattern.compile("\\b" + table.name() + "\\b");
+        textsByFile.forEach(
+            (file, text) -> {
+              if (!file.getParent().endsWith(packagePath) && name.matcher(text).find()) {
+                foreignUses.add(file.getFileName() + " " + table.name());
+              }
+            });
+      }
+    }
+    assertThat(ReplicaComponents.listTables())
+        .extracting(ComponentTable::name)
+        .doesNotHaveDuplicates();
+    assertThat(foreignUses)
+        .as("only packages that the conflict package depends on, and headquarters' corrections")
+        .isSubsetOf(
+            "Acknowledgements.java _syncline_conflict",
+            "PendingUpdates.java _syncline_conflict",
+            "ProtectedKeys.java _syncline_conflict",
+            "CorrectionReview.java _syncline_conflict",
+            "CorrectionReview.java _syncline_dropped",
+            "CorrectionReview.java _syncline_missed",
+            "CorrectionReview.java _syncline_notice",
+            "ListedRows.java _syncline_conflict");
+  }
+
+  /** An observer runs on the page writer's threads, without the write lock. */
+  @Test
+  void observersExecuteNoSql() {
+    noClasses()
+        .that()
+        .areAssignableTo(MergeObserver.class)
+        .or()
+        .areAssignableTo(RowObserver.class)
+        .should()
+        .callMethodWhere(target(owner(type(Database.class))).and(target(nameMatching("execute.*"))))
+        .check(CLASSES);
   }
 
   private static List<String> listCallerNames(Class<?> owner, String... methodNames) {

@@ -24,6 +24,7 @@ import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.MaskedWrites;
+import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.Quarantine;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SealedBatches;
@@ -31,7 +32,6 @@ import io.syncline.storage.batch.ShadowInputs;
 import io.syncline.storage.capture.KeyCounters;
 import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.conflict.ConcurrentDeletes;
-import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.UnexaminedPeriod;
 import io.syncline.storage.drift.SealBlockerDetector;
 import io.syncline.storage.inspect.ReplicaStatus;
@@ -57,6 +57,7 @@ import io.syncline.storage.migration.WritePauseController;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.rebuild.load.MigratingLoad;
 import io.syncline.storage.rebuild.load.SnapshotLoader;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.report.Digest;
 import io.syncline.storage.report.StateViews;
 import io.syncline.storage.report.WriteHistory;
@@ -156,8 +157,8 @@ public final class Replica implements AutoCloseable {
     SealedBatches.createTables(database);
     AppliedBatches.createTables(database);
     QuarantinedBatchStore.createTables(database);
-    DroppedValues.createTables(database);
-    Conflicts.createTables(database);
+    PendingUpdates.createTables(database);
+    ReplicaComponents.ALL.forEach(component -> component.createTables(database));
     Merger.createTables(database);
     RekeyedRows.createTable(database);
     Outbox.createTables(database);
@@ -167,6 +168,7 @@ public final class Replica implements AutoCloseable {
     MaskedWrites.createTable(database);
     CorrectionConfirmations.createTables(database);
     StateViews.createViews(database);
+    ReplicaComponents.ALL.forEach(component -> component.createViews(database));
   }
 
   /** Turns the snapshot in {@code file} into the replica of {@code siteId}, in place. */

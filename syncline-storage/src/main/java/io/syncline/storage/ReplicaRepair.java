@@ -7,8 +7,10 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.collection.Collector;
+import io.syncline.storage.component.ComponentTable;
 import io.syncline.storage.drift.SchemaRepair;
 import io.syncline.storage.migration.RepairReport;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Path;
@@ -22,15 +24,12 @@ import org.jspecify.annotations.Nullable;
 /** Finds and repairs everything in a replica's schema that Syncline needs or that can stop it. */
 public final class ReplicaRepair {
   /** The internal tables whose rows are only reported, or are stored again by the next sync. */
-  private static final Set<String> RECREATABLE_TABLES =
-      Set.of(
+  private static final List<String> RECREATABLE_TABLES =
+      ReplicaComponents.listTableNames(
+          ComponentTable.Policy.RECREATED_BY_REPAIR,
           "_syncline_clock_refusal",
-          "_syncline_conflict",
           "_syncline_difference",
-          "_syncline_dropped",
           "_syncline_fold",
-          "_syncline_missed",
-          "_syncline_notice",
           "_syncline_pending_update",
           "_syncline_refused_partition",
           "_syncline_rekeyed",

@@ -3,15 +3,14 @@ package io.syncline.storage;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
-import io.syncline.storage.batch.Acknowledgements;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.ConvertedKeyRepair;
 import io.syncline.storage.batch.CorrectionConfirmations;
 import io.syncline.storage.batch.DependencyUpgrade;
-import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.FoldedClockStore;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.MaskedWrites;
+import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SkippedEntries;
 import io.syncline.storage.capture.EnforcingIndexUpgrade;
@@ -28,6 +27,7 @@ import io.syncline.storage.migration.StagedEdits;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.RestampingUpgrade;
 import io.syncline.storage.outbox.SynchronizationUpgrade;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.report.StateViews;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.sqlite.FeatureLevelStore;
@@ -57,7 +57,6 @@ final class ReplicaUpgrade {
   private static final List<UpgradeStep> VERSION_5_STEPS =
       List.of(
           MaskedWrites::createTable,
-          DroppedValues::createNoticeTable,
           CorrectionConfirmations::createTables,
           new SynchronizationUpgrade());
 
@@ -118,6 +117,7 @@ final class ReplicaUpgrade {
     if (version == 1) {
       upgradeVersion1(database);
     }
+    ReplicaComponents.ALL.forEach(component -> component.upgradeTables(database, version));
     if (version <= 2) {
       upgradeVersion2(database);
     }
@@ -127,8 +127,7 @@ final class ReplicaUpgrade {
     VERSION_5_STEPS.forEach(step -> step.upgradeDatabase(database));
     StateViews.createViews(database);
     Differences.createView(database);
-    Conflicts.createView(database);
-    Acknowledgements.upgradeHints(database);
+    ReplicaComponents.ALL.forEach(component -> component.createViews(database));
     int siteId = (int) new Metadata(database).getLong(Replica.SITE_ID);
     ReplicaSchema schema = new ReplicaSchema(database, siteId, clock);
     if (schema.findDrift().isEmpty()) {
@@ -145,12 +144,11 @@ final class ReplicaUpgrade {
 
   private static void upgradeVersion1(Database database) {
     Outbox.upgradeClockTables(database);
-    DroppedValues.upgradeTables(database);
+    PendingUpdates.createTables(database);
     StagedEdits.upgradeTables(database);
     RowClockStore.upgradeTables(database);
     Differences.createTables(database);
     AppliedBatches.upgradeTables(database);
-    Conflicts.createTables(database);
   }
 
   private static void upgradeVersion2(Database database) {

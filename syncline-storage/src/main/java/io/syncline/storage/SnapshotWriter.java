@@ -8,14 +8,13 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.pages.sqlite.StorageException;
-import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.localtrigger.ActionlessTriggers;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.report.SyncProblem;
 import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.storage.schema.SchemaObject;
@@ -118,15 +117,14 @@ final class SnapshotWriter {
         .forEach(object -> dropObject(copy, object));
     new RekeyedRows(copy).clear();
     new SealedBatches(copy).clear();
-    new Conflicts(copy).clear();
+    ReplicaComponents.clearSiteState(copy);
     new Differences(copy).clear();
     new LateEditQueue(copy).clear();
     outbox.clear();
     schema.clearSiteState();
     new SyncProblem("", false).storeProblem(copy);
     copy.execute(
-        "DELETE FROM _syncline_meta WHERE name IN ('last_sync_millis', 'last_sync_depot', ?)",
-        DiscardedWriteStore.LOG_LOSS_CLOCK);
+        "DELETE FROM _syncline_meta WHERE name IN ('last_sync_millis', 'last_sync_depot')");
     ActionlessTriggers.clearNames(copy);
     // ANALYZE stores samples of index keys, which outlive their rows.
     copy.queryList(

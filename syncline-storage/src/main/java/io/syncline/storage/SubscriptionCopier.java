@@ -19,9 +19,11 @@ import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.collection.CollectionCuts;
+import io.syncline.storage.component.ComponentTable;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.SubscribedRows;
 import io.syncline.storage.schema.SchemaBaseline;
@@ -62,10 +64,8 @@ public final class SubscriptionCopier {
 
   /** Their first two columns are a table id and a row key. */
   private static final List<String> ROW_TABLES =
-      List.of(
-          "_syncline_dropped",
-          "_syncline_missed",
-          "_syncline_notice",
+      ReplicaComponents.listTableNames(
+          ComponentTable.Policy.FILTERED_BY_SUBSCRIPTION,
           "_syncline_pending_update",
           "_syncline_shadowed");
 
@@ -249,10 +249,7 @@ public final class SubscriptionCopier {
     Metadata metadata = new Metadata(target);
     metadata.setValue(
         "held_edit_count", target.queryLong("SELECT sum(edit_count) FROM main._syncline_held"));
-    metadata.setValue(
-        "dropped_value_count",
-        target.queryLong(
-            "SELECT count(*) + (SELECT count(*) FROM main._syncline_missed) FROM main._syncline_dropped"));
+    ReplicaComponents.ALL.forEach(component -> component.finishSubscriptionCopy(target));
     return catalog;
   }
 

@@ -5,7 +5,6 @@ import io.syncline.core.batch.ChainHead;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects;
-import io.syncline.core.migration.SchemaHistory;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.IgnoredWrites;
 import io.syncline.core.row.RowState;
@@ -21,10 +20,8 @@ import io.syncline.storage.sqlite.SqliteEvaluator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Lists the late writes that a migration drops or that its transforms ignore. Headquarters lists
@@ -35,7 +32,7 @@ import java.util.stream.IntStream;
  */
 public final class DiscardedWriteStore {
   /** The metadata entry of {@link #recordLogLoss} and {@link #listAllAuthors}. */
-  public static final String LOG_LOSS_CLOCK = "log_loss_clock";
+  static final String LOG_LOSS_CLOCK = "log_loss_clock";
 
   /** With a version: headquarters had every edit of that migration's dry run when it applied it. */
   private static final String HAS_DRY_RUN_EDITS_PREFIX = "has_dry_run_edits:";
@@ -119,7 +116,7 @@ public final class DiscardedWriteStore {
    * Returns whether a write that this site merges for the first time is late whatever its clock,
    * which can be lower if it comes from a restored or cloned copy of its author.
    */
-  private boolean followsDryRun(Migration migration, Timestamp time) {
+  static boolean followsDryRun(Database database, int siteId, Migration migration, Timestamp time) {
     return siteId == Migration.AUTHOR_SITE_ID
         && !Migration.isReservedSiteId(time.siteId())
         && new Metadata(database).getLong(HAS_DRY_RUN_EDITS_PREFIX + migration.getVersion()) != 0;
@@ -142,65 +139,18 @@ public final class DiscardedWriteStore {
                         && !sealedHashes.contains(head.hash())));
   }
 
-  /**
-   * Lists {@code write} of {@code row} if it is late and a transform ignores it, or unlists it.
-   *
-   * @param isNew whether the row lacked the write before this merge
-   */
-  public void recordWrite(
-      SchemaHistory history,
-      Table table,
-      RowState row,
-      Cell write,
-      boolean isIgnored,
-      boolean isNew) {
-    Migration migration =
-        history.findMigration(table.getColumn(write.columnId()).droppedVersion()).orElseThrow();
-    Timestamp time = write.timestamp();
-    if (!isLate(migration, time) && !(isNew && followsDryRun(migration, time))) {
-      return;
-    }
-    if (isIgnored) {
-      storeIgnoredWrite(migration, table, row, write);
-      return;
-    }
-    // A write has one entry, which a statement that ran at headquarters can have listed too. That
-    // of a corrected file lists it by a notice, of which release 0.4.0 kept only the version.
-    List<Migration> statementMigrations = listStatementMigrations(history, table, time);
-    if (statementMigrations.stream()
-        .allMatch(other -> other.isCorrectedAt(clock.getEpochMillis()))) {
-      store.unlistWrite(
-          table,
-          row,
-          write,
-          statementMigrations.isEmpty() ? Optional.empty() : Optional.of(migration.getVersion()));
-    }
-  }
-
-  /**
-   * Returns the migrations whose statements used {@code table} without the write at {@code time}.
-   */
-  private static List<Migration> listStatementMigrations(
-      SchemaHistory history, Table table, Timestamp time) {
-    return IntStream.rangeClosed(table.getCreatedVersion() + 1, history.getVersion())
-        .mapToObj(version -> history.findMigration(version).orElseThrow())
-        .filter(
-            migration ->
-                isLate(migration, time)
-                    && migration.getResidualEffects().findTableUse(table.getId()).isPresent())
-        .toList();
-  }
-
   private void storeIgnoredWrite(Migration migration, Table table, RowState row, Cell write) {
-    Timestamp insertTime = write.timestamp().equals(row.insertTime()) ? row.insertTime() : null;
     store.storeMissedEdits(
-        table,
-        new RowState(row.key(), insertTime, null, List.of(write)),
-        migration.getVersion(),
-        clock.getEpochMillis());
+        table, selectWrite(row, write), migration.getVersion(), clock.getEpochMillis());
   }
 
-  private static boolean isLate(Migration migration, Timestamp time) {
+  /** Returns {@code write}, as an INSERT if it is the latest INSERT of {@code row}. */
+  static RowState selectWrite(RowState row, Cell write) {
+    Timestamp insertTime = write.timestamp().equals(row.insertTime()) ? row.insertTime() : null;
+    return new RowState(row.key(), insertTime, null, List.of(write));
+  }
+
+  static boolean isLate(Migration migration, Timestamp time) {
     return migration.getResidualEffects().isLate(time.siteId(), time.clock());
   }
 

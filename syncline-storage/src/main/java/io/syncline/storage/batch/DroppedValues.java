@@ -9,7 +9,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
-import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.component.MergeOutput;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.RowPurger;
 import java.util.ArrayList;
@@ -54,17 +54,17 @@ public final class DroppedValues {
           + " - "
           + Acknowledgements.formatCount("_syncline_missed");
 
-  public static final String DROPPED_TABLE = "_syncline_dropped";
-  private static final String MISSED_TABLE = "_syncline_missed";
+  static final String DROPPED_TABLE = "_syncline_dropped";
+  static final String MISSED_TABLE = "_syncline_missed";
 
   /**
    * Has the rows of all notices. A snapshot carries them to an author that never merges the
    * notice's batch, and they mark the listed writes that no later merge can unlist.
    */
-  private static final String NOTICE_TABLE = "_syncline_notice";
+  static final String NOTICE_TABLE = "_syncline_notice";
 
   private static final List<String> TABLES = List.of(DROPPED_TABLE, MISSED_TABLE);
-  private static final String COUNTER_NAME = "dropped_value_count";
+  static final String COUNTER_NAME = "dropped_value_count";
   private static final int SITE_ID_INDEX = 4;
   private static final int VERSION_INDEX = 6;
   private static final int RECEIVED_AT_INDEX = 7;
@@ -78,27 +78,13 @@ public final class DroppedValues {
     this.metadata = new Metadata(database);
   }
 
+  /** Creates the tables that {@code database} lacks, as one of a format version below 5 does. */
   public static void createTables(Database database) {
-    createTable(database, DROPPED_TABLE);
-    upgradeTables(database);
-    createNoticeTable(database);
-  }
-
-  /** Adds what format version 4 lacks. */
-  public static void createNoticeTable(Database database) {
-    if (!hasNoticeTable(database)) {
-      createTable(database, NOTICE_TABLE);
-    }
+    List.of(DROPPED_TABLE, MISSED_TABLE, NOTICE_TABLE).forEach(name -> createTable(database, name));
   }
 
   private static boolean hasNoticeTable(Database database) {
     return database.queryLong("SELECT 1 FROM sqlite_schema WHERE name = ?", NOTICE_TABLE) != 0;
-  }
-
-  /** Adds what format version 1 lacks. */
-  public static void upgradeTables(Database database) {
-    createTable(database, MISSED_TABLE);
-    PendingUpdates.createTables(database);
   }
 
   /** column_id is 0 for an edit without values. {@link #OPERATION_SQL} decodes is_insert. */
@@ -106,7 +92,7 @@ public final class DroppedValues {
     database.executeScript(
         Text.format(
             """
-        CREATE TABLE %s(table_id INTEGER NOT NULL, row_key BLOB NOT NULL,
+        CREATE TABLE IF NOT EXISTS %s(table_id INTEGER NOT NULL, row_key BLOB NOT NULL,
           column_id INTEGER NOT NULL, clock INTEGER NOT NULL, site_id INTEGER NOT NULL, value,
           dropped_version INTEGER NOT NULL, received_at INTEGER NOT NULL, is_insert INTEGER NOT NULL,
           PRIMARY KEY(table_id, row_key, column_id, clock, site_id)) WITHOUT ROWID""",
@@ -132,19 +118,11 @@ public final class DroppedValues {
             .sum());
   }
 
-  /**
-   * Like {@link #storeValues}. The caller passes the count of new rows to {@link #addToValueCount}.
-   */
-  public static void writeValues(
-      Table table, List<RowState> rows, long nowMillis, InternalRowWriter writer) {
-    formatRows(table, rows, nowMillis).forEach(values -> writer.putRow(DROPPED_TABLE, values));
-  }
-
-  public void addToValueCount(long count) {
+  private void addToValueCount(long count) {
     metadata.addToCounter(COUNTER_NAME, count);
   }
 
-  private static List<Object[]> formatRows(Table table, List<RowState> rows, long nowMillis) {
+  static List<Object[]> formatRows(Table table, List<RowState> rows, long nowMillis) {
     List<Object[]> formattedRows = new ArrayList<>();
     for (RowState row : rows) {
       for (Cell cell : selectSetCells(table, row)) {
@@ -185,17 +163,21 @@ public final class DroppedValues {
 
   private void insertMissedRows(
       Table table, RowState row, int version, long nowMillis, int operationOffset) {
+    for (Object[] values : formatMissedRows(table, row, version, nowMillis, operationOffset)) {
+      addToValueCount(insertRow(MISSED_TABLE, values));
+    }
+  }
+
+  static List<Object[]> formatMissedRows(
+      Table table, RowState row, int version, long nowMillis, int operationOffset) {
     List<Cell> cells = new ArrayList<>(row.cells());
     Stream.of(row.isVisible() ? row.insertTime() : null, row.deleteTime())
         .filter(Objects::nonNull)
         .filter(time -> row.cells().stream().noneMatch(cell -> cell.timestamp().equals(time)))
         .forEach(time -> cells.add(new Cell(0, time, Value.NULL)));
-    for (Cell cell : cells) {
-      metadata.addToCounter(
-          COUNTER_NAME,
-          insertRow(
-              MISSED_TABLE, formatRow(table, row, cell, version, nowMillis, operationOffset)));
-    }
+    return cells.stream()
+        .map(cell -> formatRow(table, row, cell, version, nowMillis, operationOffset))
+        .toList();
   }
 
   /** Passes all missed writes to {@code consumer}, in notices of bounded size. */
@@ -251,20 +233,22 @@ public final class DroppedValues {
    *
    * @param version if present, only an entry of that migration is deleted
    */
-  void unlistWrite(Table table, RowState row, Cell write, Optional<Integer> version) {
-    addToValueCount(
-        -database.execute(
-            Text.format(
-                "DELETE FROM %1$s WHERE %3$s AND dropped_version = coalesce(?6, dropped_version) AND NOT EXISTS (SELECT 1 FROM %2$s WHERE %3$s)",
-                MISSED_TABLE,
-                NOTICE_TABLE,
-                "(table_id, row_key, column_id, clock, site_id) = (?1, ?2, ?3, ?4, ?5)"),
-            table.getId(),
-            row.key().getBytes(),
-            write.columnId(),
-            write.timestamp().clock(),
-            write.timestamp().siteId(),
-            version.orElse(null)));
+  void unlistWrite(
+      Table table, RowState row, Cell write, Optional<Integer> version, MergeOutput output) {
+    Timestamp time = write.timestamp();
+    Object[] key = {
+      table.getId(), row.key().getBytes(), write.columnId(), time.clock(), time.siteId()
+    };
+    String sql =
+        Text.format(
+            "SELECT 1 FROM %1$s WHERE %3$s AND dropped_version != %4$s UNION ALL SELECT 1 FROM %2$s WHERE %3$s",
+            MISSED_TABLE,
+            NOTICE_TABLE,
+            "(table_id, row_key, column_id, clock, site_id) = (?1, ?2, ?3, ?4, ?5)",
+            version.map(String::valueOf).orElse("dropped_version"));
+    if (database.queryLong(sql, key) == 0) {
+      output.removeRow(LateEditComponent.MISSED_TABLE, key);
+    }
   }
 
   /** Deletes the values received before {@code beforeMillis} and returns their count. */
@@ -306,7 +290,7 @@ public final class DroppedValues {
   }
 
   /** Adds the values that an earlier file of this site keeps. */
-  public void copyFrom(Database source) {
+  void copyFrom(Database source) {
     copyEntries(source, "true", LongUnaryOperator.identity());
   }
 

@@ -49,7 +49,7 @@ public final class MissedEditStore {
   }
 
   /** Checks {@code batches}, which are being merged or sealed, against the applied migrations. */
-  public void checkBatches(List<Batch> batches, SchemaHistory history) {
+  void checkBatches(List<Batch> batches, SchemaHistory history) {
     int oldestVersion = Integer.MAX_VALUE;
     for (Batch batch : batches) {
       if (MissedWriteNotice.isNotice(batch)) {
@@ -537,11 +537,19 @@ public final class MissedEditStore {
 
   /** Lists the writes in {@code row} on whose values the expression of {@code column} fails. */
   public void recordFailure(Table table, Column column, RowState row) {
+    store.storeMissedEdits(
+        table,
+        selectFailedWrites(siteId, table, column, row),
+        column.addedVersion(),
+        clock.getEpochMillis());
+  }
+
+  static RowState selectFailedWrites(int siteId, Table table, Column column, RowState row) {
     List<Cell> cells =
         row.cells().stream()
             .filter(cell -> table.getLineage().dependsOn(column.id(), cell.columnId()))
             .filter(cell -> cell.value() != null && cell.timestamp().clock() != 0)
-            .filter(cell -> isListedAuthor(cell.timestamp().siteId()))
+            .filter(cell -> isListedAuthor(siteId, cell.timestamp().siteId()))
             .toList();
     Timestamp insertTime = row.insertTime();
     boolean readsKey =
@@ -551,14 +559,10 @@ public final class MissedEditStore {
         cells.isEmpty()
             ? readsKey
                 && insertTime != null
-                && isListedAuthor(insertTime.siteId())
+                && isListedAuthor(siteId, insertTime.siteId())
                 && insertTime.clock() != 0
             : cells.stream().anyMatch(cell -> cell.timestamp().equals(insertTime));
-    store.storeMissedEdits(
-        table,
-        new RowState(row.key(), isInsert ? insertTime : null, null, cells),
-        column.addedVersion(),
-        clock.getEpochMillis());
+    return new RowState(row.key(), isInsert ? insertTime : null, null, cells);
   }
 
   /** Lists the writes of {@code row} that are late for {@code included}. */

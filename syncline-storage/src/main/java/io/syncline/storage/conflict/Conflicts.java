@@ -47,7 +47,7 @@ public final class Conflicts {
       " FROM _syncline_conflict AS entry WHERE kind = 'duplicate_rows' AND"
           + Acknowledgements.IS_OPEN_HINT_SQL;
 
-  private static final String TABLE = "_syncline_conflict";
+  static final String TABLE = "_syncline_conflict";
 
   /** Marks a dropped table or column whose name a live one has. */
   private static final String DROPPED_SUFFIX = " (dropped)";
@@ -59,6 +59,7 @@ public final class Conflicts {
   }
 
   public static void createTables(Database database) {
+    Acknowledgements.createTable(database);
     SeenRows.createTable(database);
     database.executeScript(
         SqlText.joinLines(
@@ -67,12 +68,10 @@ public final class Conflicts {
           clock INTEGER, kind TEXT NOT NULL, winner_clock INTEGER, winner_site_id INTEGER,
           detected_at INTEGER NOT NULL, table_name TEXT NOT NULL, column_name TEXT, shown_key, value,
           PRIMARY KEY(table_id, row_key, column_id, clock)) WITHOUT ROWID"""));
-    createView(database);
   }
 
   /** Creates or replaces the views, which attribute a migration's writes to headquarters. */
-  public static void createView(Database database) {
-    Acknowledgements.createTable(database);
+  static void createViews(Database database) {
     createView(database, "syncline_conflicts", LISTED_SQL);
     createView(database, "syncline_conflict_hints", HINTS_SQL);
   }
@@ -243,6 +242,31 @@ public final class Conflicts {
   public void clear() {
     database.executeScript("DELETE FROM _syncline_conflict; DELETE FROM " + SeenRows.TABLE);
     EditHorizons.clearRanges(database);
+  }
+
+  /** Runs {@code work} on an empty list, and then restores the entries instead of its own. */
+  public void runWithoutListing(Runnable work) {
+    database.executeScript(
+        "CREATE TEMP TABLE IF NOT EXISTS _syncline_kept_conflict AS SELECT * FROM main._syncline_conflict LIMIT 0");
+    moveRows("main._syncline_conflict", "temp._syncline_kept_conflict");
+    work.run();
+    moveRows("temp._syncline_kept_conflict", "main._syncline_conflict");
+  }
+
+  private void moveRows(String sourceName, String targetName) {
+    database.executeScript(
+        Text.format(
+            "DELETE FROM %2$s; INSERT INTO %2$s SELECT * FROM %1$s; DELETE FROM %1$s",
+            sourceName, targetName));
+  }
+
+  /**
+   * Replaces what the unsealed edits have seen with the records of the attached database {@code
+   * source}, whose outbox this file takes over.
+   */
+  public void copyAttachedSeenRows() {
+    database.executeScript(
+        "DELETE FROM main._syncline_seen; INSERT INTO main._syncline_seen SELECT * FROM source._syncline_seen");
   }
 
   /** Returns the least key at or after {@code key} that has a conflict. */

@@ -1,6 +1,5 @@
 package io.syncline.storage.conflict;
 
-import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects;
@@ -24,21 +23,20 @@ import org.jspecify.annotations.Nullable;
  * A DELETE names no write of a column that its author's schema version has dropped. It conflicts
  * with none, because the migration had already removed that value. Immutable and thread-safe.
  */
-public final class DroppedColumnDeletes {
-  public static final DroppedColumnDeletes NONE = new DroppedColumnDeletes();
+final class DroppedColumnDeletes {
 
   /** A batch from a later schema version than the site's, and the migration to that version. */
   private record NewerBatch(BatchHeader header, Migration migration) {}
 
   private final Map<Integer, List<NewerBatch>> batchesBySiteId = new HashMap<>();
 
-  private DroppedColumnDeletes() {}
-
-  /** Prepares the merge of {@code batches} into a site that can have pending migrations. */
-  public DroppedColumnDeletes(List<Batch> batches, SchemaHistory schema, int appliedVersion) {
+  /**
+   * Prepares the merge of the batches with {@code headers} into a site that can have pending
+   * migrations.
+   */
+  DroppedColumnDeletes(List<BatchHeader> headers, SchemaHistory schema, int appliedVersion) {
     Map<Integer, Optional<Migration>> migrationsByVersion = new HashMap<>();
-    for (Batch batch : batches) {
-      BatchHeader header = batch.header();
+    for (BatchHeader header : headers) {
       if (header.schemaVersion() > appliedVersion) {
         migrationsByVersion
             .computeIfAbsent(header.schemaVersion(), schema::findMigration)
@@ -55,8 +53,7 @@ public final class DroppedColumnDeletes {
    * Returns the received {@code changes} of a row, with the writes of {@code clock} that a pending
    * migration has removed before one of their DELETEs. A late write still loses to that DELETE.
    */
-  public List<RowState> addColumnTimes(
-      List<RowState> changes, Table table, @Nullable RowState clock) {
+  List<RowState> addColumnTimes(List<RowState> changes, Table table, @Nullable RowState clock) {
     return batchesBySiteId.isEmpty() || clock == null
         ? changes
         : changes.stream().map(change -> addColumnTimes(change, table, clock)).toList();

@@ -7,11 +7,8 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.schema.ValidationError;
 import io.syncline.core.util.Text;
-import io.syncline.core.value.Value;
-import io.syncline.pages.file.PlanTooLargeException;
-import io.syncline.storage.batch.LateValueFilter;
-import io.syncline.storage.conflict.ConflictDetector;
-import io.syncline.storage.conflict.DroppedColumnDeletes;
+import io.syncline.storage.component.MergeObserver;
+import io.syncline.storage.component.MergeScope;
 import io.syncline.storage.localtrigger.LocalTriggerListener;
 import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.ForwardingTableWriter;
@@ -22,14 +19,11 @@ import io.syncline.storage.row.ShadowedRows;
 import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.TableWriter;
 import io.syncline.storage.row.UnsealedRows;
-import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,49 +31,21 @@ import org.jspecify.annotations.Nullable;
  * tables that local triggers observe are queued until {@link #flushWrites}.
  */
 public final class ChangeWriter implements AutoCloseable {
-  private static final long MAX_PENDING_DROPPED_BYTES = 8 << 20;
-  private static final long MAX_DEFERRED_BYTES = 32 << 20;
-
   private final MergeStores stores;
   private final Catalog catalog;
   private final RowClocks rowClocks;
   private final boolean isDeferred;
-  private final InternalRowWriter internalWriter;
-  private final List<Runnable> pendingWrites = new ArrayList<>();
+  private final SqlMergeOutput output;
   private final Set<Integer> queuedTableIds = new HashSet<>();
   private @Nullable LocalTriggerListener triggerListener;
   private CommitListener listener = new MergeResult();
   private boolean areUnsealedRowsCurrent;
 
   private @Nullable TableMerger merger;
-  private long pendingDroppedBytes;
-  private long deferredByteCount;
-  private ConflictDetector.Context conflictContext;
+  private MergeScope.Source source = MergeScope.Source.BATCHES;
 
-  private record QueuedRowWriter(InternalRowWriter target, ObjLongConsumer<Runnable> queue)
-      implements InternalRowWriter {
-    @Override
-    public void putRow(String tableName, @Nullable Object... values) {
-      queue.accept(() -> target.putRow(tableName, values), countBytes(values));
-    }
-
-    @Override
-    public void deleteRow(String tableName, Object... keyValues) {
-      queue.accept(() -> target.deleteRow(tableName, keyValues), countBytes(keyValues));
-    }
-
-    private static long countBytes(@Nullable Object... values) {
-      long byteCount = 0;
-      for (Object value : values) {
-        if (value instanceof Value cellValue) {
-          byteCount += cellValue.getByteCount();
-        } else if (value instanceof byte[] bytes) {
-          byteCount += bytes.length;
-        }
-      }
-      return byteCount;
-    }
-  }
+  /** Observes the rows since the previous {@link #flushWrites}; null before the first of them. */
+  private @Nullable MergeObserver observer;
 
   public ChangeWriter(MergeStores stores, Catalog catalog) {
     this(stores, catalog, false);
@@ -91,17 +57,16 @@ public final class ChangeWriter implements AutoCloseable {
    */
   public ChangeWriter(MergeStores stores, Catalog catalog, boolean isDeferred) {
     this.isDeferred = isDeferred;
-    internalWriter =
-        new QueuedRowWriter(new SqlInternalRowWriter(stores.database), this::runOrDefer);
+    output = new SqlMergeOutput(stores.database, isDeferred);
     this.stores = stores;
-    conflictContext = stores.getConflictContext();
+
     this.catalog = catalog;
     this.rowClocks = new RowClocks(stores.database, PlanMemory.MAX_CLOCK_BYTES);
   }
 
   /** Call first if the received rows are another site's row clocks instead of batches. */
   public void enableSnapshotMode() {
-    conflictContext = conflictContext.toSnapshotContext();
+    source = MergeScope.Source.SNAPSHOT;
   }
 
   /** Call before the first write. */
@@ -129,14 +94,15 @@ public final class ChangeWriter implements AutoCloseable {
 
   /** With {@code checksRows}, it can throw a {@link MissingRowException}. */
   void writeReceivedBatches(List<Batch> batches, boolean checksRows) {
-    DroppedColumnDeletes newerDeletes =
-        new DroppedColumnDeletes(batches, stores.schema, catalog.getVersion());
-    foldBatches(batches, changes -> writeReceivedRows(changes, newerDeletes, checksRows));
+    observer =
+        stores.createObserver(
+            catalog, source, batches.stream().map(Batch::header).toList(), List.of());
+    foldBatches(batches, changes -> writeReceivedRows(changes, checksRows));
   }
 
   /** Records the site's own edits, which the tables already show. */
   public void writeSealedBatches(List<Batch> batches, boolean recomputesGeneratedValues) {
-    conflictContext = conflictContext.toSealContext(batches);
+    observer = stores.createObserver(catalog, MergeScope.Source.SEAL, List.of(), batches);
     foldBatches(
         batches,
         changes -> {
@@ -148,7 +114,7 @@ public final class ChangeWriter implements AutoCloseable {
   }
 
   public void writeReceivedRows(TableChanges changes) {
-    writeReceivedRows(changes, DroppedColumnDeletes.NONE, /* checksRows= */ false);
+    writeReceivedRows(changes, /* checksRows= */ false);
   }
 
   /**
@@ -185,15 +151,13 @@ public final class ChangeWriter implements AutoCloseable {
     }
   }
 
-  private void writeReceivedRows(
-      TableChanges changes, DroppedColumnDeletes newerDeletes, boolean checksRows) {
+  private void writeReceivedRows(TableChanges changes, boolean checksRows) {
     writeChanges(
         changes,
         tableMerger ->
             changes.forEachRow(
                 (row, unfolded) ->
-                    tableMerger.mergeReceivedRow(
-                        row, unfolded, getUnsealedRows(), newerDeletes, checksRows)));
+                    tableMerger.mergeReceivedRow(row, unfolded, getUnsealedRows(), checksRows)));
   }
 
   private void recomputeGeneratedValues(TableChanges changes) {
@@ -201,7 +165,7 @@ public final class ChangeWriter implements AutoCloseable {
       GeneratedValues.planUpdate(stores.database, changes.table(), changes.rows())
           .ifPresent(
               update ->
-                  runOrDefer(
+                  output.runOrDefer(
                       update,
                       changes.rows().stream().mapToLong(row -> row.key().getBytes().length).sum()));
     }
@@ -214,7 +178,11 @@ public final class ChangeWriter implements AutoCloseable {
     finishTable();
     applyQueuedChanges();
     rowClocks.flushBlocks();
-    runPendingWrites();
+    output.flushWrites();
+    if (observer != null) {
+      observer.finishCommit(stores.database, new SqlInternalRowWriter(stores.database));
+      observer = null;
+    }
   }
 
   /** Shows each shadowed row under the current timestamps of its edits. */
@@ -233,7 +201,7 @@ public final class ChangeWriter implements AutoCloseable {
 
   private void writeChanges(TableChanges changes, Consumer<TableMerger> merge) {
     if (!changes.droppedRows().isEmpty()) {
-      addDroppedValues(changes.table(), changes.droppedRows());
+      getObserver().observeDroppedValues(changes.table(), changes.droppedRows(), output);
     }
     if (!changes.rows().isEmpty()) {
       merge.accept(getMerger(changes.table(), changes.rows().get(0).key()));
@@ -252,20 +220,17 @@ public final class ChangeWriter implements AutoCloseable {
                   : rowClocks.openCursor(table),
               createTableWriter(table),
               listener,
-              internalWriter,
-              (column, row) ->
-                  runOrDefer(
-                      () -> stores.missed.recordFailure(table, column, row),
-                      row.estimateHeapBytes()),
-              (row, write, isIgnored, isNew) ->
-                  runOrDefer(
-                      () ->
-                          stores.discarded.recordWrite(
-                              stores.schema, table, row, write, isIgnored, isNew),
-                      row.estimateHeapBytes()),
-              conflictContext);
+              output,
+              getObserver());
     }
     return merger;
+  }
+
+  private MergeObserver getObserver() {
+    if (observer == null) {
+      observer = stores.createObserver(catalog, source, List.of(), List.of());
+    }
+    return observer;
   }
 
   private TableWriter createTableWriter(Table table) {
@@ -296,43 +261,6 @@ public final class ChangeWriter implements AutoCloseable {
       merger.finishTable();
       close();
     }
-  }
-
-  private void addDroppedValues(Table table, List<RowState> rows) {
-    List<RowState> lateRows =
-        new LateValueFilter(List.of(table), stores.schema, stores.siteId)
-            .selectLateValues(table, rows);
-    pendingWrites.add(
-        () -> stores.dropped.storeValues(table, lateRows, stores.clock.getEpochMillis()));
-    pendingDroppedBytes += rows.stream().mapToLong(RowState::estimateHeapBytes).sum();
-    if (isDeferred) {
-      checkDeferredBytes();
-    } else if (pendingDroppedBytes > MAX_PENDING_DROPPED_BYTES) {
-      runPendingWrites();
-    }
-  }
-
-  private void checkDeferredBytes() {
-    if (deferredByteCount + pendingDroppedBytes > MAX_DEFERRED_BYTES) {
-      throw new PlanTooLargeException("deferred writes exceed " + MAX_DEFERRED_BYTES + " bytes");
-    }
-  }
-
-  /** {@code byteCount} is the size of the values that {@code write} retains. */
-  private void runOrDefer(Runnable write, long byteCount) {
-    if (isDeferred) {
-      pendingWrites.add(write);
-      deferredByteCount += byteCount;
-      checkDeferredBytes();
-    } else {
-      write.run();
-    }
-  }
-
-  private void runPendingWrites() {
-    pendingWrites.forEach(Runnable::run);
-    pendingWrites.clear();
-    pendingDroppedBytes = 0;
   }
 
   private UnsealedRows getUnsealedRows() {

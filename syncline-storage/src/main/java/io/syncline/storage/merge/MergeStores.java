@@ -1,6 +1,7 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.partition.Partitions;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.schema.Catalog;
@@ -10,15 +11,18 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.wal.WriteScheduler;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.AwaitedWrites;
-import io.syncline.storage.batch.DiscardedWriteStore;
 import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.MissedEditStore;
 import io.syncline.storage.batch.QuarantinedBatchStore;
+import io.syncline.storage.component.MergeObserver;
+import io.syncline.storage.component.MergeScope;
+import io.syncline.storage.component.SiteContext;
 import io.syncline.storage.conflict.ConflictDetector;
 import io.syncline.storage.localtrigger.LocalTriggerListener;
 import io.syncline.storage.localtrigger.LocalTriggerSchema;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.PartitionStore;
@@ -44,7 +48,7 @@ public final class MergeStores {
   public final AwaitedWrites awaited;
   public final DroppedValues dropped;
   public final MissedEditStore missed;
-  final DiscardedWriteStore discarded;
+  public final SiteContext site;
   public final Metadata metadata;
   public final WriteScheduler scheduler;
   public final StorageExecutors executors;
@@ -86,7 +90,7 @@ public final class MergeStores {
     awaited = new AwaitedWrites(database);
     dropped = new DroppedValues(database);
     missed = new MissedEditStore(database, siteId, clock);
-    discarded = new DiscardedWriteStore(database, siteId, clock);
+    site = new SiteContext(database, siteId, clock, schema);
     metadata = new Metadata(database);
   }
 
@@ -165,6 +169,25 @@ public final class MergeStores {
   public DecodedBatches createDecodedBatches() {
     return new DecodedBatches(
         executors.compute(), database.getFile().toAbsolutePath().resolveSibling(""));
+  }
+
+  /** Returns the observer of one commit of rows from {@code source}. See {@link MergeScope}. */
+  public MergeObserver createObserver(
+      Catalog catalog,
+      MergeScope.Source source,
+      List<BatchHeader> headers,
+      List<Batch> sealedBatches) {
+    return ReplicaComponents.createObserver(
+        new MergeScope(
+            site, catalog, source, headers, sealedBatches, unsealedRows::findLastSequence));
+  }
+
+  /**
+   * Records merged or sealed {@code batches} as applied, after the components have examined them.
+   */
+  public void recordBatches(List<Batch> batches) {
+    ReplicaComponents.ALL.forEach(component -> component.recordBatches(site, batches));
+    applied.recordApplied(batches);
   }
 
   public ConflictDetector.Context getConflictContext() {

@@ -10,7 +10,7 @@ import io.syncline.storage.batch.AwaitedWrites;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.CollectionCuts;
-import io.syncline.storage.conflict.MovedWrites;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.row.SqlChangeRecorder;
 import io.syncline.storage.upgrade.RekeyedRows;
 import java.util.ArrayList;
@@ -117,10 +117,9 @@ public final class MergeTransaction {
    * rows or their clocks.
    */
   void recordBatches(List<Batch> batches) {
-    stores.missed.checkBatches(batches, stores.schema);
-    stores.applied.recordApplied(batches);
-    new MovedWrites(stores.database, stores.siteId, stores.clock)
-        .examineBatches(batches, stores.schema);
+    stores.recordBatches(batches);
+    ReplicaComponents.ALL.forEach(
+        component -> component.examineAppliedBatches(stores.site, batches));
     new RekeyedRows(stores.database).recordWrites(batches, stores.siteId);
     new UnverifiedBatches(stores.database).recordApplied(batches, catalog);
     new CollectionCuts(stores.database).recordApplied(batches);

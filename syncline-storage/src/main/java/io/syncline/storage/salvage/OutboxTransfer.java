@@ -5,6 +5,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.capture.OutboxRecordKind;
 import io.syncline.storage.capture.OutboxSql;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.merge.MergeStores;
 import io.syncline.storage.outbox.Outbox;
 import java.util.List;
@@ -80,14 +81,12 @@ final class OutboxTransfer {
 
   /** Keeps the sequences of the source, to which its restamped ranges and seen rows refer. */
   private static void replaceRecords(Database database, long afterSequence) {
-    for (String name :
-        List.of("outbox", "commit_point", "clock_event", "restamped_range", "seen")) {
+    for (String name : List.of("outbox", "commit_point", "clock_event", "restamped_range")) {
       database.execute("DELETE FROM main._syncline_" + name);
     }
-    database.executeScript(
-        """
-        INSERT INTO main._syncline_restamped_range SELECT * FROM source._syncline_restamped_range;
-        INSERT INTO main._syncline_seen SELECT * FROM source._syncline_seen""");
+    database.execute(
+        "INSERT INTO main._syncline_restamped_range SELECT * FROM source._syncline_restamped_range");
+    new Conflicts(database).copyAttachedSeenRows();
     for (String sql :
         List.of(
             "INSERT INTO main._syncline_outbox(sequence, operation) VALUES (?1, 0)",

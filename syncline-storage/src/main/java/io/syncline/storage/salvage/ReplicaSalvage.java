@@ -8,10 +8,12 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.AppliedBatches;
-import io.syncline.storage.batch.DroppedValues;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.capture.KeyCounters;
+import io.syncline.storage.component.ComponentTable;
+import io.syncline.storage.component.ReplicaComponent;
+import io.syncline.storage.conflict.ConflictComponent;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.EditHorizons;
 import io.syncline.storage.conflict.RestoredEdits;
@@ -23,14 +25,16 @@ import io.syncline.storage.migration.ResidualBlocks;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.rebuild.load.PendingEditApplier;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Carries what only a site's previous {@code data.db} holds over to the replica that replaces it.
@@ -41,15 +45,12 @@ import java.util.function.Function;
 public final class ReplicaSalvage {
   private static final String UNSENT_EDITS = "the unsent edits";
 
-  /** The tables with entries that no snapshot has, and their descriptions. */
-  private static final List<Map.Entry<String, String>> SITE_TABLES =
+  /** The tables outside the components that have entries which no snapshot has. */
+  private static final List<ComponentTable> SITE_TABLES =
       List.of(
-          Map.entry("_syncline_conflict", "the list of conflicts"),
-          Map.entry("_syncline_difference", "the list of differences"),
-          Map.entry("_syncline_dropped", "the list of dropped values"),
-          Map.entry("_syncline_missed", "the list of edits that missed a migration"),
-          Map.entry("_syncline_rekeyed", "the list of repaired keys"),
-          Map.entry("_syncline_restamping", "the list of restamped edits"));
+          ComponentTable.of("_syncline_difference").withSalvage("the list of differences"),
+          ComponentTable.of("_syncline_rekeyed").withSalvage("the list of repaired keys"),
+          ComponentTable.of("_syncline_restamping").withSalvage("the list of restamped edits"));
 
   private final Path previousDirectory;
   private final ReadableCopy copy;
@@ -193,11 +194,15 @@ public final class ReplicaSalvage {
           migrateReplica(copySchema, targetSchema, /* awaitsClocks= */ false);
         });
     attachCopy();
-    // Unlike a plain copy of their tables, this also counts the values.
-    target.runWithoutFsync(
-        () -> new DroppedValues(target.getDatabase()).copyFrom(copy.getDatabase()));
-    SITE_TABLES.forEach(table -> copySiteTable(table.getKey(), table.getValue()));
-    if (copy.hasAllRowClocks() && !copy.isAnyDamaged("_syncline_conflict", "_syncline_chain")) {
+    for (ReplicaComponent component : ReplicaComponents.ALL) {
+      target.runWithoutFsync(
+          () -> component.prepareSalvage(copy.getDatabase(), target.getDatabase()));
+    }
+    Stream.concat(ReplicaComponents.listTables().stream(), SITE_TABLES.stream())
+        .sorted(Comparator.comparing(ComponentTable::name))
+        .forEach(this::copySiteTable);
+    if (copy.hasAllRowClocks()
+        && !copy.isAnyDamaged(ConflictComponent.CONFLICT_TABLE.name(), "_syncline_chain")) {
       SalvageReport.tryStep(
           () ->
               target.runWithoutFsync(
@@ -383,7 +388,12 @@ public final class ReplicaSalvage {
     }
   }
 
-  private void copySiteTable(String name, String description) {
+  private void copySiteTable(ComponentTable table) {
+    String name = table.name();
+    String description = table.salvageDescription();
+    if (description == null) {
+      return;
+    }
     if (copy.isAnyDamaged(name)) {
       report.addLoss(description);
     }

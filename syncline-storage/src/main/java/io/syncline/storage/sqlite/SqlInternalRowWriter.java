@@ -18,6 +18,7 @@ public final class SqlInternalRowWriter implements InternalRowWriter {
 
   private final Database database;
   private final Map<String, String> putSqlByTable = new HashMap<>();
+  private final Map<String, String> insertSqlByTable = new HashMap<>();
   private final Map<String, String> deleteSqlByTable = new HashMap<>();
 
   public SqlInternalRowWriter(Database database) {
@@ -27,7 +28,17 @@ public final class SqlInternalRowWriter implements InternalRowWriter {
   @Override
   public void putRow(String tableName, @Nullable Object... values) {
     database.execute(
-        putSqlByTable.computeIfAbsent(tableName, name -> formatPut(name, values.length)), values);
+        putSqlByTable.computeIfAbsent(
+            tableName, name -> formatInsert("REPLACE", name, values.length)),
+        values);
+  }
+
+  /** Returns 1 if it has inserted the row, and 0 if the primary key exists. */
+  public long insertRowIfAbsent(String tableName, @Nullable Object... values) {
+    return database.execute(
+        insertSqlByTable.computeIfAbsent(
+            tableName, name -> formatInsert("IGNORE", name, values.length)),
+        values);
   }
 
   /** SQLite joins the parts, so only one is on the heap at a time. */
@@ -52,13 +63,19 @@ public final class SqlInternalRowWriter implements InternalRowWriter {
 
   @Override
   public void deleteRow(String tableName, Object... keyValues) {
-    database.execute(deleteSqlByTable.computeIfAbsent(tableName, this::formatDelete), keyValues);
+    deleteAndCountRow(tableName, keyValues);
   }
 
-  private static String formatPut(String tableName, int columnCount) {
+  /** Like {@link #deleteRow}, and returns the number of deleted rows. */
+  public long deleteAndCountRow(String tableName, Object... keyValues) {
+    return database.execute(
+        deleteSqlByTable.computeIfAbsent(tableName, this::formatDelete), keyValues);
+  }
+
+  private static String formatInsert(String conflictAction, String tableName, int columnCount) {
     return Text.format(
-        "INSERT OR REPLACE INTO main.%s VALUES (%s)",
-        tableName, String.join(", ", Collections.nCopies(columnCount, "?")));
+        "INSERT OR %s INTO main.%s VALUES (%s)",
+        conflictAction, tableName, String.join(", ", Collections.nCopies(columnCount, "?")));
   }
 
   private String formatDelete(String tableName) {

@@ -21,6 +21,8 @@ import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.CompletenessWatermark;
+import io.syncline.storage.conflict.ConflictComponent;
+import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.conflict.SnapshotConflicts;
 import io.syncline.storage.conflict.UnexaminedPeriod;
@@ -145,14 +147,14 @@ final class SnapshotMerge {
       Set<Integer> missingSiteIds = stores.applied.findSitesMissingFrom(snapshot);
       // Conflicts were examined in the other direction. This one would list writes that the site
       // has replaced.
-      stores.database.executeScript(
-          "CREATE TEMP TABLE IF NOT EXISTS _syncline_kept_conflict AS SELECT * FROM main._syncline_conflict LIMIT 0");
-      moveRows("main._syncline_conflict", "temp._syncline_kept_conflict");
-      for (Table table : copiedTables) {
-        result.onTableReset(table);
-        restoreSealedRows(table, missingSiteIds, writer);
-      }
-      moveRows("temp._syncline_kept_conflict", "main._syncline_conflict");
+      new Conflicts(stores.database)
+          .runWithoutListing(
+              () -> {
+                for (Table table : copiedTables) {
+                  result.onTableReset(table);
+                  restoreSealedRows(table, missingSiteIds, writer);
+                }
+              });
       snapshotTables.stream()
           .filter(table -> !copiedTables.contains(table))
           .forEach(table -> mergeEditedRows(table, writer));
@@ -202,7 +204,8 @@ final class SnapshotMerge {
     collector.prepareReplacement(snapshot, ownBatches);
     tableReplacement.run();
     // A staged snapshot has merged the site's own batches, and listed their lost writes.
-    List.of("_syncline_conflict", "_syncline_pending_update").forEach(this::copyMissingRows);
+    List.of(ConflictComponent.CONFLICT_TABLE.name(), "_syncline_pending_update")
+        .forEach(this::copyMissingRows);
     MergeTransaction transaction = new MergeTransaction(stores);
     transaction.applyBatches(ownBatches);
     result.addResult(transaction.getResult());
@@ -285,13 +288,6 @@ final class SnapshotMerge {
                     "INSERT OR IGNORE INTO main.%s VALUES (%s)",
                     tableName, String.join(", ", Collections.nCopies(row.getColumnCount(), "?"))),
                 IntStream.range(0, row.getColumnCount()).mapToObj(row::getValue).toArray()));
-  }
-
-  private void moveRows(String sourceName, String targetName) {
-    stores.database.executeScript(
-        Text.format(
-            "DELETE FROM %2$s; INSERT INTO %2$s SELECT * FROM %1$s; DELETE FROM %1$s",
-            sourceName, targetName));
   }
 
   private void mergeEditedRows(Table snapshotTable, ChangeWriter writer) {

@@ -11,7 +11,9 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.component.ComponentTable;
 import io.syncline.storage.merge.MergeStores;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.RowClocks;
@@ -40,7 +42,8 @@ final class StagedReplica implements AutoCloseable {
    * Other connections write single rows of these small tables, which {@link #mergeLiveRows} takes
    * over.
    */
-  static final List<String> SHARED_TABLES = List.of("_syncline_meta", "_syncline_conflict");
+  static final List<String> SHARED_TABLES =
+      ReplicaComponents.listTableNames(ComponentTable.Policy.SHARED_DURING_LOAD, "_syncline_meta");
 
   private static final String SEQUENCE_TABLE = "sqlite_sequence";
   static final int CACHE_KIBIBYTES = 8 << 10;

@@ -1,0 +1,46 @@
+package io.syncline.storage.registry;
+
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.batch.LateEditComponent;
+import io.syncline.storage.component.ComponentTable;
+import io.syncline.storage.component.MergeObserver;
+import io.syncline.storage.component.MergeScope;
+import io.syncline.storage.component.ReplicaComponent;
+import io.syncline.storage.conflict.ConflictComponent;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The components of every replica. A new feature adds its package, and one entry here. */
+public final class ReplicaComponents {
+  public static final List<ReplicaComponent> ALL =
+      List.of(new LateEditComponent(), new ConflictComponent());
+
+  private ReplicaComponents() {}
+
+  public static List<ComponentTable> listTables() {
+    return ALL.stream().flatMap(component -> component.getTables().stream()).toList();
+  }
+
+  /** Returns {@code otherNames}, and the names of the components' tables with {@code policy}. */
+  public static List<String> listTableNames(ComponentTable.Policy policy, String... otherNames) {
+    return Stream.concat(
+            Stream.of(otherNames),
+            listTables().stream()
+                .filter(table -> table.hasPolicy(policy))
+                .map(ComponentTable::name))
+        .toList();
+  }
+
+  /** Removes the site's own state of every component, in the transaction of {@code snapshot}. */
+  public static void clearSiteState(Database snapshot) {
+    listTableNames(ComponentTable.Policy.OMITTED_FROM_SNAPSHOT)
+        .forEach(name -> snapshot.execute("DELETE FROM " + name));
+    ALL.forEach(component -> component.clearSiteState(snapshot));
+  }
+
+  /** Returns one observer for all components. */
+  public static MergeObserver createObserver(MergeScope scope) {
+    return new CompositeObserver(
+        ALL.stream().flatMap(component -> component.createObserver(scope).stream()).toList());
+  }
+}

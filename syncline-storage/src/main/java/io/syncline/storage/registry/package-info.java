@@ -1,0 +1,2 @@
+/** The list of a replica's components. */
+package io.syncline.storage.registry;
