@@ -14,11 +14,14 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order and the parts in which a device gets a backlog of batches with 100 edits each. */
 class PullOrderTest extends SimulatedFleetTestBase {
   private static final int BATCH_EDIT_COUNT = 100;
   private static final int FIRST_PART_BATCH_COUNT = 3;
+  private static final int PAUSE_MILLIS = 30_000;
 
   private SimulatedSite remoteDepot;
   private SimulatedSite homeDepot;
@@ -71,6 +74,52 @@ class PullOrderTest extends SimulatedFleetTestBase {
     assertThat(states.get(1)).containsExactly("old=400", "region=100");
     assertThat(states.get(2)).contains("region=200").doesNotContain("old=4000");
     assertThat(states).last().isEqualTo(List.of("old=4000", "region=200"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 9, 14})
+  void mergesEverythingBeforeThePauseAloneAndAtOnce(int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      commitBatches(index % 3 == 0 ? homeDepot : remoteDepot, "old", 1);
+      fleet.getScheduler().runFor(index % 2 == 0 ? 0 : PAUSE_MILLIS);
+    }
+    fleet.getScheduler().runFor(PAUSE_MILLIS);
+    commitBatches(homeDepot, "rush", 3);
+    commitBatches(remoteDepot, "rush", 3);
+
+    List<List<String>> states = syncAndListVisibleStates();
+
+    String backlogState = "old=" + batchCount * BATCH_EDIT_COUNT;
+    assertThat(states).first().isEqualTo(List.of(backlogState));
+    assertThat(states).last().isEqualTo(List.of(backlogState, "rush=600"));
+  }
+
+  @Test
+  void mergesTheWholeBacklogOfAnIdleLogAtOnce() {
+    commitBatches(remoteDepot, "old", 8);
+    fleet.getScheduler().runFor(PAUSE_MILLIS);
+
+    assertThat(syncAndListVisibleStates()).containsExactly(List.of("old=800"));
+  }
+
+  @Test
+  void limitsAFirstPartThatExtendsToAPause() {
+    commitBatches(remoteDepot, "old", 17);
+    fleet.getScheduler().runFor(PAUSE_MILLIS);
+
+    List<List<String>> states = syncAndListVisibleStates();
+
+    assertThat(states).first().isEqualTo(List.of("old=1500"));
+    assertThat(states).last().isEqualTo(List.of("old=1700"));
+  }
+
+  @Test
+  void ignoresAPauseAfterFewEdits() {
+    commitRows(remoteDepot, "early", 1);
+    fleet.getScheduler().runFor(PAUSE_MILLIS);
+    commitBatches(remoteDepot, "old", 2);
+
+    assertThat(syncAndListVisibleStates()).containsExactly(List.of("early=1", "old=200"));
   }
 
   @Test

@@ -3,13 +3,17 @@ package io.syncline.storage.log;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Reads ranges. No read snapshot outlives a call, so a slow consumer cannot hold back the WAL. */
 public final class LogReader {
   private static final int SCAN_BYTES = 256 << 10;
+  private static final long MAX_PAUSE_SEARCH_BYTES = 128 << 20;
+  private static final int MAX_PAUSE_SEARCH_RECORD_COUNT = 250_000;
   private static final String NEXT_RECORDS =
       " FROM stream_range WHERE stream_id = ? AND end_offset > ? ORDER BY end_offset";
 
@@ -64,6 +68,50 @@ public final class LogReader {
   /** Returns a number that orders the first records of intervals by their arrival at this site. */
   public long getArrivalIndex(Interval interval) {
     return queryNextRecord("id", interval.streamId(), interval.startOffset());
+  }
+
+  /**
+   * Returns the offsets up to which {@code intervals} had arrived at the last pause of {@code
+   * minPauseMillis} between their records, or between their last record and {@code nowMillis}. It
+   * searches only as many records as one merge can take, and returns no offsets without a pause.
+   */
+  public VersionVector findLastPause(
+      List<Interval> intervals, long minPauseMillis, long nowMillis) {
+    Map<Long, Interval> unseenIntervals = new HashMap<>();
+    intervals.forEach(interval -> unseenIntervals.put(interval.streamId(), interval));
+    VersionVector pauseOffsets = new VersionVector();
+    Map<Long, Long> laterOffsets = new HashMap<>();
+    long lastMillis = Long.MIN_VALUE;
+    long byteCount = 0;
+    try (Statement row =
+        database.prepare(
+            """
+            SELECT stream_id, end_offset, end_byte - start_byte, received_millis FROM stream_range
+            WHERE id >= ? ORDER BY id LIMIT ?""")) {
+      row.bindAll(
+          intervals.stream().mapToLong(this::getArrivalIndex).min().orElse(0),
+          MAX_PAUSE_SEARCH_RECORD_COUNT);
+      while (!unseenIntervals.isEmpty() && byteCount < MAX_PAUSE_SEARCH_BYTES && row.step()) {
+        Interval interval = unseenIntervals.get(row.getLong(0));
+        if (interval == null || row.getLong(1) <= interval.startOffset()) {
+          continue;
+        }
+        if (row.getLong(3) >= lastMillis + minPauseMillis) {
+          laterOffsets.forEach(pauseOffsets::advanceTo);
+          laterOffsets.clear();
+        }
+        lastMillis = Math.max(lastMillis, row.getLong(3));
+        byteCount += row.getLong(2);
+        laterOffsets.put(interval.streamId(), row.getLong(1));
+        if (row.getLong(1) >= interval.endOffset()) {
+          unseenIntervals.remove(interval.streamId());
+        }
+      }
+    }
+    if (unseenIntervals.isEmpty() && nowMillis >= lastMillis + minPauseMillis) {
+      laterOffsets.forEach(pauseOffsets::advanceTo);
+    }
+    return pauseOffsets;
   }
 
   /** Returns when the entry that ends at {@code endOffset} arrived, or 0 if the log lacks it. */

@@ -9,6 +9,7 @@ import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.Applier;
 import io.syncline.sync.protocol.BatchArrivals;
+import io.syncline.sync.protocol.FirstPart;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.RangeReceiver;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A depot's side of a device's connection: it sends the backlog, and takes pushes and reports. */
@@ -117,10 +119,18 @@ final class ServerSession implements Link.Listener {
     List<Interval> backlog = isPushOnly ? List.of() : deviceVector.listMissing(heads);
     int siteId = link.getPeer().siteId();
     PullPlan.SnapshotUse snapshotUse = chooseSnapshotUse(hello, deviceVector);
+    CompletableFuture<FirstPart> firstPart =
+        services
+            .getLog()
+            .submitRead(
+                log ->
+                    FirstPart.readPart(
+                        log.getReader(), services, backlog, hello.getFirstPartEditCount()));
     link.suspendUntil(
         services
             .getLog()
             .submitRead(log -> PullPlan.readPlan(log, services, siteId, backlog, snapshotUse))
+            .thenCombine(firstPart, (plan, unused) -> plan)
             .thenCombine(
                 services
                     .getLog()
@@ -168,16 +178,21 @@ final class ServerSession implements Link.Listener {
             prepareSnapshot();
           }
           if (!plan.isSnapshotNeeded() && !isPushOnly) {
-            startPull(hello, plan, backlog, heads);
+            startPull(hello, plan, firstPart.join(), backlog, heads);
           }
         });
   }
 
-  private void startPull(Hello hello, PullPlan plan, List<Interval> backlog, VersionVector heads) {
+  private void startPull(
+      Hello hello,
+      PullPlan plan,
+      FirstPart firstPart,
+      List<Interval> backlog,
+      VersionVector heads) {
     isWatching = hello.getMode() == Hello.Mode.WATCH;
     rangeSender.setRangeByteCount(() -> chooseRangeBytes(plan));
-    if (hello.getFirstPartEditCount() > 0) {
-      rangeSender.limitFirstPart(hello.getFirstPartEditCount());
+    if (firstPart.editCount() > 0) {
+      rangeSender.limitFirstPart(firstPart);
     }
     if (hello.getAcceptsOwnEntries()) {
       rangeSender.omitOwnBatches();

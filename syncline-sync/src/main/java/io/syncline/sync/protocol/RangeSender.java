@@ -35,10 +35,13 @@ public final class RangeSender {
   private IntSupplier rangeByteCount;
   private @Nullable OwnEntryEncoder ownEntries;
 
-  /** The part ends with the range that makes this negative. */
+  /** The part ends with the range that makes this negative, unless it extends to a pause. */
   private long remainingEditCount = Long.MAX_VALUE;
 
-  private boolean isFirstPart;
+  /** Null after the first part, and for a pull without parts. */
+  private @Nullable FirstPart firstPart;
+
+  private boolean isPaused;
   private boolean isReading;
   private boolean isBehind;
 
@@ -62,12 +65,12 @@ public final class RangeSender {
   }
 
   /**
-   * Makes the sender pause once it has begun batches of more than {@code editCount} edits. Only in
-   * this first part can other streams precede the site's own. Call it before anything is sent.
+   * Makes the sender pause after {@code part}. Only in this first part can other streams precede
+   * the site's own. Call it before anything is sent.
    */
-  public void limitFirstPart(long editCount) {
-    remainingEditCount = editCount;
-    isFirstPart = true;
+  public void limitFirstPart(FirstPart part) {
+    remainingEditCount = part.editCount();
+    firstPart = part;
   }
 
   /** Sends references in place of the batches that the peer wrote. */
@@ -77,14 +80,15 @@ public final class RangeSender {
 
   /** Ends the pause after a part. */
   public void startNextPart(long editCount) {
-    if (remainingEditCount >= 0 || editCount <= 0) {
+    if (!isPaused || editCount <= 0) {
       throw new ProtocolException(
           Text.format(
               "a request for a part of editCount=%d is not positive or precedes the end of the last part",
               editCount));
     }
     remainingEditCount = editCount;
-    isFirstPart = false;
+    firstPart = null;
+    isPaused = false;
     resumeSending();
   }
 
@@ -124,9 +128,9 @@ public final class RangeSender {
   }
 
   private void startStep() {
-    if (!isReading && !isDrained() && remainingEditCount >= 0) {
+    if (!isReading && !isDrained() && !isPaused) {
       isReading = true;
-      Step step = new Step(new ArrayList<>(unsentIntervals.values()), rangeByteCount.getAsInt());
+      Step step = new Step(listUnsentIntervals(), rangeByteCount.getAsInt());
       link.continueWith(
           isBehind ? log.readBacklog(step::readRanges) : log.submitRead(step::readRanges),
           this::sendStep);
@@ -137,6 +141,7 @@ public final class RangeSender {
     isReading = false;
     boolean wasWritable = link.isWritable();
     remainingEditCount -= step.editCount;
+    isPaused = step.isPartEnd;
     step.frames.forEach(link::sendBulkFrame);
     step.sentOffsets.forEach(this::markSent);
     if (!step.unavailableLogStartOffsets.isEmpty()) {
@@ -163,8 +168,12 @@ public final class RangeSender {
   private final class Step {
     final List<Interval> intervals;
     final int maxRangeByteCount;
-    final long maxEditCount = remainingEditCount;
-    final boolean isOwnDue = !isFirstPart;
+    final long maxEditCount;
+
+    /** The edits from which the part ends with {@link #intervals}. */
+    final long minFinalEditCount;
+
+    final boolean isOwnDue = firstPart == null;
 
     final List<CompressedRange.Builder> ranges = new ArrayList<>();
     final List<byte[]> frames = new ArrayList<>();
@@ -172,21 +181,41 @@ public final class RangeSender {
     final Map<Long, Long> unavailableLogStartOffsets = new TreeMap<>();
     long byteCount;
     long editCount;
+    boolean isPartEnd;
 
-    Step(List<Interval> intervals, int maxRangeByteCount) {
-      this.intervals = intervals;
+    Step(List<Interval> unsent, int maxRangeByteCount) {
+      List<Interval> early = firstPart == null ? List.of() : firstPart.selectBeforePause(unsent);
+      if (firstPart == null || early.isEmpty()) {
+        intervals = new ArrayList<>(unsent);
+        maxEditCount = remainingEditCount;
+        minFinalEditCount = Long.MAX_VALUE;
+      } else {
+        long sentEditCount = firstPart.editCount() - remainingEditCount;
+        intervals = new ArrayList<>(early);
+        maxEditCount = firstPart.editCount() * FirstPart.MAX_PART_FACTOR - sentEditCount;
+        minFinalEditCount = firstPart.editCount() / FirstPart.MIN_PART_DIVISOR - sentEditCount;
+      }
       this.maxRangeByteCount = maxRangeByteCount;
     }
 
     Step readRanges(StreamLog streamLog) {
       order.sortIntervals(intervals, streamLog.getReader(), isOwnDue);
       intervals.forEach(interval -> readInterval(streamLog, interval));
+      isPartEnd =
+          !ranges.isEmpty()
+              && (editCount > maxEditCount
+                  || (editCount >= minFinalEditCount && intervals.stream().allMatch(this::isRead)));
       for (CompressedRange.Builder range : ranges) {
         range.setIsFollowed(frames.size() < ranges.size() - 1);
+        range.setIsPartEnd(isPartEnd && !range.getIsFollowed());
         frames.add(Message.newBuilder().setRange(range).build().toByteArray());
       }
       ranges.clear();
       return this;
+    }
+
+    private boolean isRead(Interval interval) {
+      return sentOffsets.getOrDefault(interval.streamId(), 0L) >= interval.endOffset();
     }
 
     boolean isFull() {
@@ -223,10 +252,7 @@ public final class RangeSender {
                 : ownEntries.removeOwnData(stored, records.get(0).startOffset(), references));
       }
       Range range = Range.concatenate(records, PackedEntries.joinParts(parts));
-      ranges.add(
-          RangeCodec.encodeRange(range).toBuilder()
-              .addAllOwnEntries(references)
-              .setIsPartEnd(editCount > maxEditCount));
+      ranges.add(RangeCodec.encodeRange(range).toBuilder().addAllOwnEntries(references));
     }
   }
 }
