@@ -65,6 +65,11 @@ public final class WalManager implements AutoCloseable {
   private static final int BLOCKED_PROBE_COUNT = 2;
 
   private static final long CHECKPOINT_RETRY_NANOS = 5_000_000;
+  private static final long CHECKPOINT_LOCK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How long a checkpoint that a reader has stopped keeps its lock before it tries again. */
+  private static final long BLOCKED_RETRY_NANOS = 250_000_000;
+
   private static final long IDLE_POLL_MILLIS = 50;
   private static final long MAX_DELAY_MILLIS = 10_000;
 
@@ -76,6 +81,15 @@ public final class WalManager implements AutoCloseable {
   private final Executor executor;
   private @Nullable FutureTask<Boolean> checkpoint;
   private volatile boolean isCopying;
+  private volatile boolean isHolding;
+
+  /**
+   * Set while an older reader keeps many frames before the barrier from being copied. A barrier
+   * cannot move back, so only the checkpoint lock then keeps an application from copying them once
+   * that reader has ended.
+   */
+  private volatile boolean isBlockedByReader;
+
   private long checkpointDelayMillis;
 
   /** Ends the delay of the pending checkpoint. */
@@ -255,13 +269,19 @@ public final class WalManager implements AutoCloseable {
   private void finishWrites() {
     hasWritten = true;
     try {
+      finishCheckpointLater();
+    } finally {
+      releaseBarrier();
+    }
+  }
+
+  private void finishCheckpointLater() {
+    try {
       if (!isCheckpointPending() && isCheckpointDue()) {
-        executor.execute(createCheckpoint(checkpointDelayMillis));
+        executor.execute(createCheckpoint(checkpointDelayMillis, 0));
       }
     } catch (SynclineException | RejectedExecutionException e) {
       LOGGER.debug("cannot start a checkpoint of {}", file, e);
-    } finally {
-      releaseBarrier();
     }
   }
 
@@ -293,9 +313,13 @@ public final class WalManager implements AutoCloseable {
         pauseNanos = Math.min(2 * pauseNanos, MAX_READER_POLL_NANOS)) {
       remainingNanos -= pauseNanos;
       if (remainingNanos < 0) {
+        finishCheckpointLater();
         return false;
+      } else if (isBlockedByReader) {
+        createCheckpoint(0, pauseNanos).run();
+      } else {
+        LockSupport.parkNanos(pauseNanos);
       }
-      LockSupport.parkNanos(pauseNanos);
     }
     return true;
   }
@@ -345,7 +369,7 @@ public final class WalManager implements AutoCloseable {
   private void completeCheckpoint() {
     awaitCheckpoint();
     if (inspector.readPosition().getPendingFrameCount() > 0) {
-      createCheckpoint(0).run();
+      createCheckpoint(0, 0).run();
     }
   }
 
@@ -357,11 +381,12 @@ public final class WalManager implements AutoCloseable {
     return inspector.readPosition().getPendingFrameCount() >= MIN_CHECKPOINT_FRAME_COUNT;
   }
 
-  private Runnable createCheckpoint(long delayMillis) {
+  /** The checkpoint first keeps its lock for {@code holdNanos}. */
+  private Runnable createCheckpoint(long delayMillis, long holdNanos) {
     CountDownLatch latch = new CountDownLatch(delayMillis > 0 ? 1 : 0);
     delayEnd = latch;
     retainBarrier();
-    checkpoint = new FutureTask<>(() -> runCheckpoints(latch, delayMillis), true);
+    checkpoint = new FutureTask<>(() -> runCheckpoints(latch, delayMillis, holdNanos), true);
     return checkpoint;
   }
 
@@ -380,19 +405,40 @@ public final class WalManager implements AutoCloseable {
     }
   }
 
-  /** A failed checkpoint loses nothing: the WAL keeps the pages. */
-  private void runCheckpoints(CountDownLatch latch, long delayMillis) {
+  /**
+   * Until {@code latch} opens, it also outlasts a reader that blocks it. A failed checkpoint loses
+   * nothing: the WAL keeps the pages.
+   */
+  private void runCheckpoints(CountDownLatch latch, long delayMillis, long holdNanos) {
     try (CheckpointConnection connection = new CheckpointConnection(file);
         Database lockHolder = Database.openWithoutSchema(file, Clock.SYSTEM)) {
-      awaitIdleReplica(latch, delayMillis);
-      boolean hasProgress;
-      do {
-        hasProgress = copyFrames(connection, lockHolder);
-      } while (hasProgress && isCheckpointDue());
+      awaitIdleReplica(latch, isBlockedByReader ? 0 : delayMillis);
+      Runnable hold = () -> LockSupport.parkNanos(holdNanos);
+      while (true) {
+        boolean hasProgress = copyFrames(connection, lockHolder, hold);
+        isBlockedByReader = !hasProgress && isCheckpointLarge();
+        if (hasProgress && isCheckpointDue()) {
+          hold = () -> {};
+        } else if (isBlockedByReader
+            && latch.getCount() > 0
+            && !Thread.currentThread().isInterrupted()) {
+          hold = () -> awaitRetry(latch);
+        } else {
+          break;
+        }
+      }
     } catch (SynclineException e) {
       LOGGER.warn("checkpoint failed: {}", e.getMessage());
     } finally {
       releaseBarrier();
+    }
+  }
+
+  private static void awaitRetry(CountDownLatch latch) {
+    try {
+      var unused = latch.await(BLOCKED_RETRY_NANOS, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -418,12 +464,15 @@ public final class WalManager implements AutoCloseable {
     }
   }
 
-  /** Moves the barrier under the checkpoint lock, so that no application can copy these frames. */
-  private boolean copyFrames(CheckpointConnection connection, Database lockHolder) {
+  /**
+   * Moves the barrier under the checkpoint lock, so that no application can copy these frames. It
+   * runs {@code hold} under that lock, before it copies.
+   */
+  private boolean copyFrames(CheckpointConnection connection, Database lockHolder, Runnable hold) {
     int previousCount = inspector.readPosition().backfillCount();
     try (BackgroundFsync unused =
-        isCheckpointLarge() ? new BackgroundFsync(inspector::syncDatabaseFile) : null) {
-      if (!tryCheckpointUnderLock(connection, lockHolder)) {
+        isCheckpointLarge() ? new BackgroundFsync(this::syncCopiedPages) : null) {
+      if (!tryCheckpointUnderLock(connection, lockHolder, hold)) {
         isCopying = true;
         barrier.advanceBarrier();
         connection.runPassiveCheckpoint();
@@ -440,16 +489,26 @@ public final class WalManager implements AutoCloseable {
     }
   }
 
+  private void syncCopiedPages() {
+    if (!isHolding) {
+      inspector.syncDatabaseFile();
+    }
+  }
+
   /** Returns false if an application keeps the write lock or the checkpoint lock. */
-  private boolean tryCheckpointUnderLock(CheckpointConnection connection, Database lockHolder) {
+  private boolean tryCheckpointUnderLock(
+      CheckpointConnection connection, Database lockHolder, Runnable hold) {
     long timeoutMillis = isCheckpointLarge() ? MAX_DELAY_MILLIS : BARRIER_TIMEOUT_MILLIS;
-    long remainingNanos = isCheckpointLarge() ? TimeUnit.MILLISECONDS.toNanos(timeoutMillis) : 0;
+    long remainingNanos = isCheckpointLarge() ? CHECKPOINT_LOCK_TIMEOUT_NANOS : 0;
     while (tryBeginBehindBarrier(lockHolder, timeoutMillis) < 0) {
       isCopying = true;
       if (connection.tryCheckpointAfter(
           () -> {
             barrier.advanceBarrier();
             lockHolder.executeScript("ROLLBACK");
+            isHolding = true;
+            hold.run();
+            isHolding = false;
           })) {
         return true;
       }

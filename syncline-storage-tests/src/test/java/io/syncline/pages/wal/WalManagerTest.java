@@ -94,6 +94,43 @@ class WalManagerTest {
   }
 
   @Test
+  void applicationDoesNotInheritLargeCheckpointFromOlderReader() throws InterruptedException {
+    manager.setCheckpointDelay(1);
+    try (Database reader = Database.open(replica.getFile(), Clock.SYSTEM);
+        CheckpointConnection client = new CheckpointConnection(replica.getFile())) {
+      reader.executeScript("BEGIN; SELECT count(*) FROM job");
+      replica.execute("INSERT INTO job VALUES (zeroblob(70000000))");
+      CompletableFuture<Void> checkpoint = CompletableFuture.runAsync(checkpoints.get(0));
+      for (int refusalCount = 0; refusalCount < 20; Thread.sleep(5)) {
+        assertThat(checkpoint).as("the checkpoint that the reader blocks").isNotDone();
+        refusalCount = client.runPassiveCheckpoint() ? 0 : refusalCount + 1;
+      }
+      application.execute(INSERT_SMALL_ROW);
+      assertThat(readPosition().getPendingFrameCount()).isGreaterThan(16_384);
+
+      reader.executeScript("COMMIT");
+      checkpoint.join();
+    }
+
+    assertThat(readPosition().getPendingFrameCount()).isLessThan(10);
+  }
+
+  @Test
+  void closingEndsACheckpointThatAReaderBlocks() {
+    manager.setCheckpointDelay(1);
+    application.executeScript("BEGIN; SELECT count(*) FROM job");
+    replica.execute("INSERT INTO job VALUES (zeroblob(70000000))");
+    CompletableFuture<Void> checkpoint = CompletableFuture.runAsync(checkpoints.get(0));
+
+    manager.close();
+    checkpoint.join();
+    manager = new WalManager(replica.getFile(), checkpoints::add);
+
+    assertThat(application.queryLong("SELECT count(*) FROM job")).isZero();
+    assertThat(replica.queryLong("SELECT count(*) FROM job")).isEqualTo(1);
+  }
+
+  @Test
   void walIsNotRestartedWhileAnotherConnectionHoldsCheckpointLock() throws IOException {
     application.checkpointWal();
     int salt = readSalt();
