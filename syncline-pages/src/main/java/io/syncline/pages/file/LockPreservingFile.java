@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file on which SQLite holds locks. On POSIX, closing any descriptor of a file releases all of
  * the process's locks on it, so the descriptors stay open and reachable until the file is unlinked.
- * They are never read or written through a FileChannel, which an interrupt would close.
+ * No interruptible thread reads or writes them through a FileChannel, which an interrupt closes.
  */
 final class LockPreservingFile implements PositionalFile {
   private static final int MAX_DESCRIPTOR_COUNT = 8;
@@ -188,6 +189,13 @@ final class LockPreservingFile implements PositionalFile {
   public void releaseFile() throws IOException {
     if (inode == null) {
       closeDescriptors();
+    }
+  }
+
+  /** Returns a channel for positional reads by a thread that cannot be interrupted. */
+  FileChannel getChannel() throws IOException {
+    synchronized (descriptors[0]) {
+      return descriptors[0].getHandle().getChannel();
     }
   }
 

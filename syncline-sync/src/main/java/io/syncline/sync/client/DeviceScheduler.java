@@ -77,6 +77,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
     services.getApplier().setListener(this::reportStep);
     services.getControl().addListener(this::applyControlChange);
     services.getLog().setListener(this);
+    services.getPrefetcher().startPrefetch(); // Until the first round shows whether it is needed.
   }
 
   /** Only a new handshake makes the depot send the discarded entries again. */
@@ -295,6 +296,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
     lostAddress = isLive && failure != null ? failover.getLastAddress() : null;
     round = null;
     isLive = false;
+    services.getPrefetcher().stopPrefetch();
     if (failure != null || watchedDepots == null) {
       services.getApplier().setWritePauseAllowed(false);
     }
