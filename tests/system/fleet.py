@@ -17,10 +17,14 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import warm_jvm
+
 LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
 HEADQUARTERS = "hq"
 ISOLATED_EXIT_CODE = 5
+COMMAND_TIMEOUT_S = 900
 LINK_TIMEOUT_S = 60
+QUICK_JVM_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4"
 PORT_RESERVATIONS: list[socket.socket] = []
 UNMET_PROMISES: list[str] = []
 
@@ -111,21 +115,27 @@ class Fleet:
         *arguments: object,
         expected_code: int | None = 0,
         environment: dict[str, str] | None = None,
+        is_setup: bool = False,
     ) -> subprocess.CompletedProcess[str]:
         """Run `command`. A `sync` that must succeed is repeated while its depot reaches no other.
 
         Depots connect in the background, and a round before then is complete but exits with ISOLATED_EXIT_CODE.
         A fleet's only depot is never isolated, so there the first such round fails.
+        With `is_setup`, the command can run in the warm JVM.
         """
+        environment = environment or self.environment
+        words = [command, str(self.root / site), *map(str, arguments)]
+        can_use_warm_jvm = is_setup and environment is None and self.launcher == LAUNCHER
         deadline = time.monotonic() + LINK_TIMEOUT_S
         while True:
-            result = subprocess.run(
-                [self.launcher, command, self.root / site, *map(str, arguments)],
+            result = warm_jvm.CLIENT.try_run_command(words, COMMAND_TIMEOUT_S) if can_use_warm_jvm else None
+            result = result or subprocess.run(
+                [self.launcher, *words],
                 text=True,
                 stdin=subprocess.DEVNULL,
                 capture_output=True,
-                env=environment or self.environment,
-                timeout=900,
+                env=environment,
+                timeout=COMMAND_TIMEOUT_S,
             )
             is_isolated = (command, expected_code, result.returncode) == ("sync", 0, ISOLATED_EXIT_CODE)
             if not is_isolated or len(self.addresses) == 1 or time.monotonic() > deadline:
@@ -139,7 +149,7 @@ class Fleet:
             base_database = self.root / "base.db"
             with contextlib.closing(sqlite3.connect(base_database)) as connection:
                 connection.executescript(schema_sql)
-        self.run_command("init", HEADQUARTERS, "--from", base_database)
+        self.run_command("init", HEADQUARTERS, "--from", base_database, is_setup=True)
         self.schema_version = 1
         self.start_server(HEADQUARTERS)
 
@@ -180,8 +190,9 @@ class Fleet:
             self.addresses[HEADQUARTERS],
             "--output",
             credentials,
+            is_setup=True,
         )
-        self.run_command("join", site, "--credentials", credentials)
+        self.run_command("join", site, "--credentials", credentials, is_setup=True)
 
     def add_devices(self, *sites: str) -> None:
         for site in sites:
@@ -202,7 +213,7 @@ class Fleet:
 
     def has_report(self, site: str) -> bool:
         """Return whether headquarters has a status report of `site`. Release 0.1.0 does not tell, and gives True."""
-        members = json.loads(self.run_command("fleet", HEADQUARTERS, "--json").stdout)["sites"]
+        members = json.loads(self.run_command("fleet", HEADQUARTERS, "--json", is_setup=True).stdout)["sites"]
         return any(member.get("release", "0.1.0") for member in members if member["name"] == site)
 
     def publish_migration(self, sql: str) -> None:
@@ -232,7 +243,7 @@ class Fleet:
                 list(executor.map(lambda site: self.sync_device(site, depot), self.devices))
 
     def get_status(self, site: str) -> dict[str, object]:
-        return json.loads(self.run_command("status", site, "--json").stdout)
+        return json.loads(self.run_command("status", site, "--json", is_setup=True).stdout)
 
     def open_database(self, site: str) -> contextlib.closing[sqlite3.Connection]:
         return contextlib.closing(sqlite3.connect(self.root / site / "data.db", timeout=60, isolation_level=None))
@@ -278,11 +289,20 @@ def get_previous_launcher(release: str = "0.1.0") -> Path:
     return launcher
 
 
+def is_timed_script() -> bool:
+    lines = (Path(__file__).parent / "timed-scripts.txt").read_text().splitlines()
+    name = "/".join(Path(sys.argv[0]).resolve().parts[-2:])
+    return name.startswith(tuple(line for line in lines if line[:1].isalpha()))
+
+
 def run_scenario(scenario: Callable[[Fleet, bool], None]) -> None:
     """Call scenario(fleet, is_control). Exit 0 if the promise holds, 1 if it is broken and 2 if the setup failed."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     root = Path(tempfile.mkdtemp(prefix="repro-"))
     fleet = Fleet(root)
+    if not is_timed_script():
+        os.environ["JAVA_OPTS"] = f"{QUICK_JVM_OPTIONS} {os.getenv('JAVA_OPTS', '')}"
+        warm_jvm.CLIENT.enable_commands()
     try:
         scenario(fleet, "--control" in sys.argv)
         if UNMET_PROMISES and "--control" not in sys.argv:

@@ -140,7 +140,7 @@ def wait_for_depot_links(fleet: Fleet) -> None:
     depots = fleet.servers.keys() & fleet.addresses.keys()
 
     def has_reports(depot: str) -> bool:
-        sites = json.loads(fleet.run_command("fleet", depot, "--json").stdout)["sites"]
+        sites = json.loads(fleet.run_command("fleet", depot, "--json", is_setup=True).stdout)["sites"]
         return depots <= {HEADQUARTERS if s["role"] == "headquarters" else s["name"] for s in sites if s["release"]}
 
     for depot in depots:
@@ -148,7 +148,7 @@ def wait_for_depot_links(fleet: Fleet) -> None:
 
 
 def list_voters(fleet: Fleet, site: str) -> list[str]:
-    members = json.loads(fleet.run_command("fleet", site, "--json").stdout)["sites"]
+    members = json.loads(fleet.run_command("fleet", site, "--json", is_setup=True).stdout)["sites"]
     return sorted(member["name"] for member in members if member["is_voter"])
 
 

@@ -1,0 +1,107 @@
+"""Runs black-box scripts as jobs, and judges their verdicts."""
+
+import os
+import re
+import subprocess
+import sys
+import threading
+import time
+from collections import Counter
+from functools import partial
+from pathlib import Path
+from typing import TextIO
+
+from expected_failures import OPEN_PREFIX, RACE_PREFIX, read_expected_failures, read_marked_scripts
+from fleet import get_class_path
+from job_queue import Job
+from warm_jvm import SOCKET_VARIABLE, WarmJvm
+
+ROOT = Path(__file__).resolve().parent
+NON_TEST_DIRECTORIES = ("generators", "support")
+RELEASES_JOB = "releases"
+TIMEOUT_S = 900
+VERDICTS_BY_PREFIX = {"BROKEN": "broken", "OPEN": "open", "SKIPPED": "skipped"}
+PASSING_VERDICTS = (
+    "hold",
+    "broken (listed)",
+    "open (listed)",
+    "open (open)",
+    "hold (race)",
+    "broken (race)",
+    "open (race)",
+)
+
+
+def list_scripts() -> list[str]:
+    paths = [path for path in ROOT.glob("*/*.py") if path.parent.name not in NON_TEST_DIRECTORIES]
+    return sorted(str(path.relative_to(ROOT)) for path in paths)
+
+
+def read_verdict_suffixes() -> dict[str, str]:
+    """Return the suffix of each script that is expected to fail."""
+    suffixes = {name: " (listed)" for names in read_expected_failures().values() for name in names}
+    suffixes |= dict.fromkeys(read_marked_scripts(RACE_PREFIX), " (race)")
+    return suffixes | dict.fromkeys(read_marked_scripts(OPEN_PREFIX), " (open)")
+
+
+def needs_releases(path: Path) -> bool:
+    """Return whether the script, or a module of support/ that it imports, runs an earlier release."""
+    source = path.read_text()
+    modules = re.findall(r"^from (support\.\w+) import", source, re.MULTILINE)
+    return "get_previous_launcher" in source or any(
+        needs_releases(ROOT / f"{module.replace('.', '/')}.py") for module in modules
+    )
+
+
+class ScriptRunner:
+    """Each thread that runs its jobs keeps a warm JVM until the thread ends."""
+
+    def __init__(self, output: TextIO, is_control: bool = False, forbids_skips: bool = False) -> None:
+        self.output = output
+        self.is_control = is_control
+        self.forbids_skips = forbids_skips
+        self.suffixes = {} if is_control else read_verdict_suffixes()
+        self.verdicts: dict[str, str] = {}
+        self.thread_state = threading.local()
+
+    def create_job(self, name: str) -> Job:
+        return Job(
+            name, partial(self.run_script, name), prerequisite=RELEASES_JOB * needs_releases(ROOT / name) or None
+        )
+
+    def run_script(self, name: str) -> None:
+        jvm = getattr(self.thread_state, "jvm", None) or WarmJvm(Path(get_class_path()).parents[1])
+        start_time = time.monotonic()
+        result = subprocess.run(
+            ["timeout", "-k", "20", str(TIMEOUT_S), sys.executable, ROOT / name, *["--control"] * self.is_control],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            errors="replace",
+            env=os.environ | {SOCKET_VARIABLE: jvm.socket_path},
+        )
+        last_line = (result.stdout.splitlines() or result.stderr.splitlines() or ["no output"])[-1]
+        verdict = "hold" if result.returncode == 0 else VERDICTS_BY_PREFIX.get(last_line.split(":")[0], "error")
+        if verdict == "error":  # The JVM can still be running the script's last command.
+            jvm.close()
+        self.thread_state.jvm = None if verdict == "error" else jvm
+        verdict = self.verdicts[name] = verdict + self.suffixes.get(name, "")
+        report = f"{verdict:16} {name} ({time.monotonic() - start_time:.0f} s) {last_line[:300]}\n"
+        if self.is_failure(verdict):
+            report += "".join(f"    {line}\n" for line in (result.stderr[-2000:] + result.stdout[-2000:]).splitlines())
+        print(report, end="", file=self.output, flush=True)
+
+    def is_failure(self, verdict: str) -> bool:
+        if verdict.startswith("skipped"):
+            return self.forbids_skips and verdict == "skipped"
+        return verdict not in PASSING_VERDICTS
+
+    def print_summary(self) -> bool:
+        """Return whether the run has passed."""
+        failures = {name: verdict for name, verdict in sorted(self.verdicts.items()) if self.is_failure(verdict)}
+        for name, verdict in failures.items():
+            remedy = "; remove it from the expected failures, or mark it as a race" * verdict.startswith("hold")
+            print(f"FAILED {name}: {verdict}{remedy}", file=self.output)
+        counts = sorted(Counter(self.verdicts.values()).items())
+        print(", ".join(f"{count} {verdict}" for verdict, count in counts), file=self.output, flush=True)
+        return not failures
