@@ -13,9 +13,17 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Connects to the first depot that answers. The preferred address has a head start; then the number
- * of concurrent attempts doubles at short intervals, so silent depots cost little time.
+ * of concurrent attempts doubles at short intervals, so silent depots cost little time. Beyond
+ * {@link #MAX_EARLY_ATTEMPT_COUNT} it grows only at long intervals, because on a slow link the
+ * handshakes would delay each other until all time out.
  */
 final class DepotDialer {
+  /** So many TLS handshakes occupy a link of 64 kbit/s for about a second. */
+  private static final int MAX_EARLY_ATTEMPT_COUNT = 16;
+
+  private static final int LATE_GROWTH_HEARTBEAT_COUNT = 4;
+  private static final int LATE_GROWTH_FACTOR = 4;
+
   private final NodeServices services;
   private final Deque<Address> remainingAddresses;
   private final CompletableFuture<Hello.Builder> hello;
@@ -25,7 +33,7 @@ final class DepotDialer {
   private int maxAttemptCount = 1;
   private boolean isFinished;
 
-  record Attempt(Address address, OutboundHandshake handshake) {}
+  record Attempt(Address address, OutboundHandshake handshake, long startNanos) {}
 
   interface Listener {
     /** The other attempts are closed, and their addresses are back in the queue. */
@@ -51,7 +59,7 @@ final class DepotDialer {
   /** The first address has no head start unless {@code prefersFirst}. */
   void startDialing(boolean prefersFirst) {
     long heartbeatMillis = services.getSettings().heartbeatMillis();
-    scheduleDoubling(prefersFirst ? heartbeatMillis * 3 / 4 : heartbeatMillis / 5);
+    scheduleGrowth(prefersFirst ? heartbeatMillis * 3 / 4 : heartbeatMillis / 5, 2);
     startAttempts();
   }
 
@@ -70,25 +78,34 @@ final class DepotDialer {
     }
   }
 
-  private void scheduleDoubling(long delayMillis) {
+  private void scheduleGrowth(long delayMillis, int factor) {
     timer =
         services
             .getEnvironment()
             .getEventLoop()
-            .schedule(
-                delayMillis,
-                () -> {
-                  maxAttemptCount =
-                      Math.min(2 * maxAttemptCount, attempts.size() + remainingAddresses.size());
-                  scheduleDoubling(services.getSettings().heartbeatMillis() / 5);
-                  startAttempts();
-                });
+            .schedule(delayMillis, () -> raiseAttemptLimit(factor));
+  }
+
+  private void raiseAttemptLimit(int factor) {
+    maxAttemptCount =
+        Math.min(factor * maxAttemptCount, attempts.size() + remainingAddresses.size());
+    long heartbeatMillis = services.getSettings().heartbeatMillis();
+    if (maxAttemptCount < MAX_EARLY_ATTEMPT_COUNT) {
+      scheduleGrowth(heartbeatMillis / 5, 2);
+    } else {
+      scheduleGrowth(LATE_GROWTH_HEARTBEAT_COUNT * heartbeatMillis, LATE_GROWTH_FACTOR);
+    }
+    startAttempts();
   }
 
   private void startAttempts() {
     while (!isFinished && attempts.size() < maxAttemptCount && !remainingAddresses.isEmpty()) {
       Address address = remainingAddresses.removeFirst();
-      Attempt attempt = new Attempt(address, new OutboundHandshake(services, address, hello));
+      Attempt attempt =
+          new Attempt(
+              address,
+              new OutboundHandshake(services, address, hello),
+              services.getClock().getMonotonicNanos());
       attempts.add(attempt);
       Futures.handleOutcome(
           attempt.handshake().getOpening(),

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,12 @@ final class Failover<T> implements DepotDialer.Listener {
   private @Nullable T provisionalResult;
   private int failedPassCount;
   private int heartbeatCount;
+
+  /**
+   * The whole heartbeats that the link's TCP and TLS handshakes took, which extend its timeouts.
+   */
+  private int latencyHeartbeatCount;
+
   private int skewCount;
   private int staleCount;
   private int dialingHeartbeatCount;
@@ -123,11 +130,12 @@ final class Failover<T> implements DepotDialer.Listener {
             : SILENT_HEARTBEAT_COUNT << failedPassCount;
     if (attempt != null && !attempt.handshake().getLink().isClosed()) {
       Link link = attempt.handshake().getLink();
-      link.runHeartbeat(maxSilentHeartbeatCount);
+      link.runHeartbeat(maxSilentHeartbeatCount + latencyHeartbeatCount);
       if (maxSilentHeartbeatCount == SHORT_SILENT_HEARTBEAT_COUNT) {
         link.scheduleSilenceTimeout(
             services.getEnvironment().getEventLoop(),
-            maxSilentHeartbeatCount * services.getSettings().heartbeatMillis());
+            (maxSilentHeartbeatCount + latencyHeartbeatCount)
+                * services.getSettings().heartbeatMillis());
       }
     } else if (dialer != null) {
       dialer.runHeartbeat(maxSilentHeartbeatCount);
@@ -149,9 +157,18 @@ final class Failover<T> implements DepotDialer.Listener {
   @Override
   public void onConnection(DepotDialer.Attempt opened) {
     attempt = opened;
+    long handshakeMillis =
+        TimeUnit.NANOSECONDS.toMillis(
+            services.getClock().getMonotonicNanos() - opened.startNanos());
+    latencyHeartbeatCount =
+        (int)
+            Math.min(
+                SILENT_HEARTBEAT_COUNT << failedPassCount,
+                handshakeMillis / services.getSettings().heartbeatMillis());
     if (failedPassCount == 0 && !remainingAddresses.isEmpty()) {
       silenceProbe =
-          new SilentDepotProbe(services, opened.handshake().getLink(), remainingAddresses);
+          new SilentDepotProbe(
+              services, opened.handshake().getLink(), remainingAddresses, latencyHeartbeatCount);
     }
     Futures.handleOutcome(
         opened.handshake().getResult().thenCompose(this::startSession),

@@ -23,6 +23,7 @@ final class SilentDepotProbe implements DepotDialer.Listener {
   private final NodeServices services;
   private final Link link;
   private final Deque<Address> remainingAddresses;
+  private final int maxSilentPollCount;
   private final PeriodicTask poller;
   private @Nullable DepotDialer dialer;
   private long receivedByteCount;
@@ -30,7 +31,12 @@ final class SilentDepotProbe implements DepotDialer.Listener {
   private int silentPollCount;
 
   /** Starts polling. Moves the address that answers to the front of {@code remainingAddresses}. */
-  SilentDepotProbe(NodeServices services, Link link, Deque<Address> remainingAddresses) {
+  SilentDepotProbe(
+      NodeServices services,
+      Link link,
+      Deque<Address> remainingAddresses,
+      int latencyHeartbeatCount) {
+    maxSilentPollCount = MAX_SILENT_POLL_COUNT + latencyHeartbeatCount * POLLS_PER_HEARTBEAT;
     this.services = services;
     this.link = link;
     this.remainingAddresses = remainingAddresses;
@@ -73,7 +79,7 @@ final class SilentDepotProbe implements DepotDialer.Listener {
       receivedByteCount = link.getConnection().getReceivedByteCount();
       silentPollCount = 0;
       stopDialing();
-    } else if (++silentPollCount == MAX_SILENT_POLL_COUNT) {
+    } else if (++silentPollCount == maxSilentPollCount) {
       dialer =
           new DepotDialer(
               services, new ArrayDeque<>(remainingAddresses), new CompletableFuture<>(), this);
