@@ -29,3 +29,17 @@ alternating runs. The edit is committed at the moment of the silence, and timed 
 Counting two silent heartbeats took up to 3 s. A timer now ends the link 2 s after its last frame, the device redials
 without backoff, and no depot gets a head start. The three were measured only together; the first two rows did not
 change. One earlier sample took 3.2 s, with a script that did not wait for the laptop's first round.
+
+## Slow links
+
+On a link of 64 kbit/s up and 128 down with a round trip of 1 s, a laptop that knew 120 depots never synced. A handshake takes two round trips, and by then the doubling had
+started all 120. Their bytes occupied the link for longer than any timeout, so the connection that had won seemed silent.
+
+| Option | Result |
+|---|---|
+| A fixed limit of 8 attempts | Not built. Where packets are dropped, 120 addresses would take 60 s in the first pass and 120 s in the second |
+| Limit only the TLS handshakes, after TCP has connected | Not built. A stopped depot or a transparent proxy accepts TCP, and would hold a slot for the whole timeout |
+| Chosen: double up to 16, then grow fourfold every 4 s, and extend the limits of silence by the handshake's whole seconds | The round took 9.2 s and 19 connections, in one run |
+
+The eleventh address is still dialed after 1.35 s, but the 17th after 5.35 s and the 120th after 9.35 s, by calculation. The two parts were measured only together.
+A depot that is slow to answer because of its load also gets the longer limits.
