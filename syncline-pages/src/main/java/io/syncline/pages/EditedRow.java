@@ -93,6 +93,11 @@ final class EditedRow extends RowImage {
   }
 
   byte[] buildRecord(RecordBuilder builder) {
+    addRecordFields(builder);
+    return builder.buildRecord();
+  }
+
+  void addRecordFields(RecordBuilder builder) {
     int[] fieldColumns = layout.fieldColumns;
     int unchangedStart = 0;
     for (int field = 0; field < fieldColumns.length; field++) {
@@ -110,7 +115,6 @@ final class EditedRow extends RowImage {
       }
     }
     storedRow.addFields(unchangedStart, fieldColumns.length, builder);
-    return builder.buildRecord();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.syncline.pages;
 
 import io.syncline.pages.btree.KeyOrder;
+import io.syncline.pages.file.PageWriteAbortedException;
 import java.util.BitSet;
 
 /**
@@ -20,4 +21,8 @@ record IndexLayout(
     int uniqueFieldCount,
     int predicateSlot,
     BitSet inputColumns,
-    boolean isPrimaryKey) {}
+    boolean isPrimaryKey) {
+  PageWriteAbortedException createMismatchError() {
+    return new PageWriteAbortedException("index " + name + " does not match its table");
+  }
+}

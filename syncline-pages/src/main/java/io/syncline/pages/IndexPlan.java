@@ -95,7 +95,7 @@ final class IndexPlan implements EditResolver<IndexEdit> {
   }
 
   static PageWriteAbortedException createMismatchError(IndexLayout index) {
-    return new PageWriteAbortedException("index " + index.name() + " does not match its table");
+    return index.createMismatchError();
   }
 
   /**

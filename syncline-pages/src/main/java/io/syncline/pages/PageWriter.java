@@ -6,6 +6,7 @@ import io.syncline.pages.file.LiveDatabase;
 import io.syncline.pages.file.PageWriteAbortedException;
 import io.syncline.pages.file.WalSettings;
 import io.syncline.pages.file.WalTransaction;
+import io.syncline.pages.sort.SortSpace;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class PageWriter implements AutoCloseable {
   /** A task of this many edits takes about 10 ms. */
   private static final int TASK_EDIT_COUNT = 2048;
+
+  /**
+   * Makes {@link #beginTransaction} stream, which bounds its heap and accepts larger rows. It is
+   * off until the streaming writer has passed the fault tests of a whole fleet, and then replaces
+   * the in-memory planner. See journal/streaming-page-writer.md.
+   */
+  private static final String STREAMING_PROPERTY = "syncline.pages.streaming";
 
   private final Path file;
   private final Clock clock;
@@ -50,8 +58,22 @@ public final class PageWriter implements AutoCloseable {
    * @throws PageWriteAbortedException if the database cannot be written this way at present
    */
   public PageTransaction beginTransaction(Runnable onSnapshot) {
+    if (Boolean.getBoolean(STREAMING_PROPERTY)) {
+      return beginStreamTransaction(onSnapshot);
+    }
     PlatformSelfTest.checkPlatform(file);
-    return new PageTransaction(openScope(onSnapshot));
+    return new InMemoryTransaction(openScope(onSnapshot));
+  }
+
+  /** Like {@link #beginTransaction}, for any number of rows. */
+  public StreamTransaction beginStreamTransaction(Runnable onSnapshot) {
+    PlatformSelfTest.checkPlatform(file);
+    // Tests lower bufferSize, and with it the heap of the sorts.
+    long sortHeapSize = Math.min(2L * settings.bufferSize(), Runtime.getRuntime().maxMemory() / 8);
+    return new StreamTransaction(
+        openScope(onSnapshot),
+        new SortSpace(file.toAbsolutePath().resolveSibling("."), sortHeapSize),
+        (int) (sortHeapSize / 8));
   }
 
   /** Like {@link #beginTransaction}, for whole tables. */

@@ -92,7 +92,7 @@ final class PlatformSelfTest {
     WalSettings settings =
         new WalSettings(BLOB_SIZE / 2, 64 * PAGE_SIZE, Integer.MAX_VALUE, (path, opened) -> opened);
     try (PageWriter writer = new PageWriter(file, Clock.SYSTEM, Runnable::run, settings, 1);
-        PageTransaction transaction = new PageTransaction(writer.openScope(() -> {}))) {
+        PageTransaction transaction = new InMemoryTransaction(writer.openScope(() -> {}))) {
       RowidUpserts changes = new RowidUpserts("sample", "content");
       changes.addRow(100, Value.ofBlob(new byte[BLOB_SIZE]));
       transaction.putRows(changes);

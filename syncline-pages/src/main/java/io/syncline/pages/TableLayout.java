@@ -7,6 +7,7 @@ import io.syncline.core.value.Value.IntegerValue;
 import io.syncline.core.value.Value.NullValue;
 import io.syncline.pages.btree.KeyOrder;
 import io.syncline.pages.btree.RecordBuilder;
+import io.syncline.pages.btree.SearchKey;
 import io.syncline.pages.btree.TreeKey;
 import io.syncline.pages.file.PageWriteAbortedException;
 import java.util.Arrays;
@@ -122,11 +123,19 @@ final class TableLayout {
 
   /** Returns the key in {@link #keyIndex}, or the rowid. */
   TreeKey encodeKey(List<Value> values, RecordBuilder builder) {
+    SearchKey key = encodeKey(values, builder, new SearchKey());
+    return keyIndex == null
+        ? new TreeKey(key.getRowid())
+        : new TreeKey(keyIndex.keyOrder(), Arrays.copyOf(key.getRecord(), key.getRecordSize()));
+  }
+
+  /** Sets {@code key} to the rowid, or to a record in the buffer of {@code builder}. */
+  SearchKey encodeKey(List<Value> values, RecordBuilder builder, SearchKey key) {
     if (values.size() != keySlots.length) {
       throw createKeyError(values);
     } else if (keyIndex == null) {
       if (values.get(0) instanceof IntegerValue rowid) {
-        return new TreeKey(rowid.value());
+        return key.setRowid(rowid.value());
       }
       throw createKeyError(values);
     }
@@ -137,7 +146,34 @@ final class TableLayout {
       }
       builder.addValue(value);
     }
-    return new TreeKey(keyIndex.keyOrder(), builder.buildRecord());
+    int size = builder.buildRecordInBuffer();
+    return key.setRecord(builder.getBuffer(), size);
+  }
+
+  /** Returns the order of the keys' records, or null if the key is the rowid. */
+  @Nullable KeyOrder findKeyOrder() {
+    return keyIndex == null ? null : keyIndex.keyOrder().limitFields(keyIndex.uniqueFieldCount());
+  }
+
+  /** Returns whether both layouts encode and order keys alike. */
+  boolean hasSameKey(TableLayout other) {
+    return describeKey().equals(other.describeKey());
+  }
+
+  private List<String> describeKey() {
+    KeyOrder order = findKeyOrder();
+    return IntStream.range(0, keyValueIndexes.length)
+        .mapToObj(
+            field -> {
+              ColumnLayout column = columns[keySlots[keyValueIndexes[field]]];
+              return String.join(
+                  " ",
+                  column.name(),
+                  column.affinity().name(),
+                  String.valueOf(keyValueIndexes[field]),
+                  order == null ? "" : order.describeField(field));
+            })
+        .toList();
   }
 
   /** Returns {@code value} as the column stores it. */

@@ -25,6 +25,10 @@ public final class KeyOrder {
     return new KeyOrder(Arrays.asList(fields).subList(0, count));
   }
 
+  public String describeField(int fieldIndex) {
+    return getCollation(fieldIndex).name() + (fields[fieldIndex].isDescending() ? " DESC" : "");
+  }
+
   public Collation getCollation(int fieldIndex) {
     return fields[fieldIndex].collation();
   }

@@ -64,6 +64,11 @@ final class TreeFormat {
     return usableSize - getHeaderSize(isLeaf);
   }
 
+  /** Returns the bytes of cells below which a page is merged with its neighbor. */
+  int getMinSpace(boolean isLeaf) {
+    return getCapacity(isLeaf) / 3;
+  }
+
   /** Returns whether a cell moves to the parent to separate two pages, and is not only copied. */
   boolean movesSeparators(boolean isLeaf) {
     return !(isTable && isLeaf);

@@ -4,6 +4,7 @@ import io.syncline.pages.file.BigEndian;
 import io.syncline.pages.file.IntList;
 import io.syncline.pages.file.PageSource;
 import io.syncline.pages.file.PageWriteAbortedException;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable buffer with one B-tree page. Cell offsets point after any child pointer. */
@@ -15,11 +16,18 @@ final class TreePage {
 
   private final PageSource store;
   private final TreeFormat format;
+  private final IntConsumer payloadSizeCheck;
   private int pointersOffset;
   private int childPointerSize;
   private int minCellOffset;
 
   TreePage(PageSource store, TreeFormat format) {
+    this(store, format, HeapBudget::checkRecordSize);
+  }
+
+  /** {@code payloadSizeCheck} runs before a payload is copied to the heap, and may throw. */
+  TreePage(PageSource store, TreeFormat format, IntConsumer payloadSizeCheck) {
+    this.payloadSizeCheck = payloadSizeCheck;
     this.store = store;
     this.format = format;
     bytes = new byte[format.pageSize];
@@ -66,11 +74,36 @@ final class TreePage {
    * Returns the child left of cell {@code childIndex}, or the right child for {@link #cellCount}.
    */
   int getChild(int childIndex) {
-    return BigEndian.readInt(
-        bytes,
-        childIndex == cellCount
-            ? TreeFormat.RIGHT_CHILD_OFFSET
-            : getCellOffset(childIndex) - childPointerSize);
+    return BigEndian.readInt(bytes, getChildPointerOffset(childIndex));
+  }
+
+  int getChildPointerOffset(int childIndex) {
+    return childIndex == cellCount
+        ? TreeFormat.RIGHT_CHILD_OFFSET
+        : getCellOffset(childIndex) - childPointerSize;
+  }
+
+  /** Returns the offset of the number of a cell's first overflow page, or 0 if it has none. */
+  int findOverflowPointer(int cellOffset) {
+    return (isLeaf || !format.isTable) && getPayloadSize(cellOffset) > format.maxLocalSize
+        ? cellOffset + getCellSize(cellOffset) - TreeFormat.PAGE_NUMBER_SIZE
+        : 0;
+  }
+
+  /** Replaces {@code overflowPages} with those of a cell. */
+  void listOverflowPages(int cellOffset, IntList overflowPages) {
+    overflowPages.clearValues();
+    int pointerOffset = findOverflowPointer(cellOffset);
+    if (pointerOffset == 0) {
+      return;
+    }
+    byte[] overflowPage = new byte[format.pageSize];
+    int nextPageNumber = BigEndian.readInt(bytes, pointerOffset);
+    for (int count = format.getOverflowPageCount(getPayloadSize(cellOffset)); count > 0; count--) {
+      store.readPage(nextPageNumber, overflowPage);
+      overflowPages.addValue(nextPageNumber);
+      nextPageNumber = BigEndian.readInt(overflowPage, 0);
+    }
   }
 
   long getRowid(int cellOffset) {
@@ -141,7 +174,7 @@ final class TreePage {
     if (format.getOverflowPageCount(payloadSize) >= store.getPageCount()) {
       throw createError("payloadSize=", payloadSize);
     }
-    HeapBudget.checkRecordSize(payloadSize);
+    payloadSizeCheck.accept(payloadSize);
     byte[] payload = new byte[payloadSize];
     int copiedSize = format.getLocalSize(payloadSize);
     System.arraycopy(bytes, getPayloadOffset(cellOffset), payload, 0, copiedSize);

@@ -1,0 +1,175 @@
+package io.syncline.pages;
+
+import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.value.Value;
+import io.syncline.pages.OperationResolver.Source;
+import io.syncline.pages.btree.EditCursor;
+import io.syncline.pages.btree.EditSet;
+import io.syncline.pages.btree.EntryCursor;
+import io.syncline.pages.btree.PlannedPages;
+import io.syncline.pages.btree.PlannedTree;
+import io.syncline.pages.btree.RecordBuilder;
+import io.syncline.pages.btree.RecordReader;
+import io.syncline.pages.btree.SearchKey;
+import io.syncline.pages.file.PageWriteAbortedException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** The planned B-trees of one table and its indexes. Used by one task at a time. */
+final class PlannedTable {
+  final TableLayout layout;
+  final StreamContext context;
+  final PlannedTree rows;
+  final List<IndexStream> indexes = new ArrayList<>();
+
+  /** The index that maps a key to a rowid, or null if the table is ordered by the key. */
+  final @Nullable IndexStream rowidIndex;
+
+  /** The greatest rowid of any snapshot so far. The planned new rows have greater ones. */
+  long maxStoredRowid;
+
+  private long maxAssignedRowid;
+  private long rowCountChange;
+  private boolean hasInserted;
+
+  PlannedTable(TableLayout layout, StreamContext context, PlannedPages pages) {
+    this.layout = layout;
+    this.context = context;
+    rows = new PlannedTree(pages, layout.rootPageNumber, layout.tableOrder, layout.keySlots.length);
+    IndexStream keyIndex = null;
+    for (IndexLayout index : layout.indexes) {
+      boolean isKeyIndex = layout.keyIndex != null && index.name().equals(layout.keyIndex.name());
+      indexes.add(new IndexStream(index, isKeyIndex, pages, context.space()));
+      keyIndex = isKeyIndex ? indexes.get(indexes.size() - 1) : keyIndex;
+    }
+    rowidIndex = keyIndex;
+  }
+
+  /** Replaces the planned row of each key with the result of its operation on the snapshot's. */
+  void applyOperations(EditSet operations, List<Source> sources) {
+    boolean isDetached = rows.isDetached();
+    try (EditSet located = rows.createEditSet(context.space())) {
+      if (rowidIndex != null) {
+        locateRows(operations, rowidIndex, located);
+      }
+      rows.applyEdits(
+          rowidIndex != null ? located : operations,
+          () ->
+              new OperationResolver(
+                  this, sources, isDetached ? rows.openSnapshotCursor() : null, context.tasks()));
+    }
+    applyIndexEdits();
+  }
+
+  void applyIndexEdits() {
+    context
+        .tasks()
+        .runEach(indexes.stream().filter(IndexStream::hasEdits).toList(), IndexStream::applyEdits);
+  }
+
+  /** Sorts the operations by rowid, in the form that {@link OperationResolver} reads. */
+  private void locateRows(EditSet operations, IndexStream index, EditSet located) {
+    RowidLookup stored = new RowidLookup(index.layout, index.tree.openSnapshotCursor());
+    RowidLookup planned =
+        index.tree.isDetached()
+            ? new RowidLookup(index.layout, index.tree.openPlannedCursor())
+            : null;
+    maxStoredRowid = Math.max(maxStoredRowid, findMaxRowid(rows.openSnapshotCursor()).orElse(0));
+    maxAssignedRowid = Math.max(maxAssignedRowid, maxStoredRowid);
+    ByteWriter operation = new ByteWriter();
+    try (EditSet.Writer oldRows = located.openWriter(context.bufferSize());
+        EditSet.Writer newRows = located.openWriter(context.bufferSize())) {
+      for (EditCursor edit = operations.openCursor(); edit.advance(); ) {
+        context.tasks().reserveHeap(edit.getOperationSize());
+        SearchKey key = edit.getKey();
+        boolean isStored = stored.tryLoadRowid(key);
+        boolean isNew = !isStored && (planned == null || !planned.tryLoadRowid(key));
+        if (isNew) {
+          key.setRowid(assignRowid());
+        }
+        operation.clear();
+        operation.writeByte(isStored ? 1 : 0);
+        operation.writeVarint(key.getRecordSize());
+        operation.writeBytes(key.getRecord(), 0, key.getRecordSize());
+        operation.writeBytes(edit.getOperation(), 0, edit.getOperationSize());
+        (isNew ? newRows : oldRows).addEdit(key, operation.getBuffer(), operation.getSize());
+      }
+    }
+  }
+
+  private long assignRowid() {
+    if (maxAssignedRowid == Long.MAX_VALUE) {
+      throw new PageWriteAbortedException("table " + layout.name + " has the greatest rowid");
+    }
+    return ++maxAssignedRowid;
+  }
+
+  static OptionalLong findMaxRowid(EntryCursor cursor) {
+    cursor.seekLastEntry();
+    return cursor.hasEntry() ? OptionalLong.of(cursor.getRowid()) : OptionalLong.empty();
+  }
+
+  IndexEditor openIndexEditor() {
+    return new IndexEditor(layout, indexes, context.bufferSize());
+  }
+
+  /** Thread-safe. */
+  synchronized void recordRows(long countChange, boolean isAnyInserted) {
+    rowCountChange += countChange;
+    hasInserted |= isAnyInserted;
+  }
+
+  synchronized long getRowCountChange() {
+    return rowCountChange;
+  }
+
+  /** Returns the greatest rowid if the table has AUTOINCREMENT and rows were inserted. */
+  synchronized OptionalLong findSequenceCounter() {
+    return layout.isAutoincrement && hasInserted
+        ? findMaxRowid(rows.openPlannedCursor())
+        : OptionalLong.empty();
+  }
+
+  /** Stores, by the name of an enforcing index, the keys of the rows that it must exempt. */
+  void findDuplicateKeys(Map<String, List<List<Value>>> keysByIndexName) {
+    for (IndexStream index : indexes) {
+      List<byte[]> entries = index.listSurplusEntries();
+      if (!entries.isEmpty()) {
+        EntryCursor cursor = rows.openPlannedCursor();
+        keysByIndexName.put(
+            index.layout.name(),
+            entries.stream().map(entry -> readKey(index.layout, entry, cursor)).toList());
+      }
+    }
+  }
+
+  /** Returns the key, as it is stored, of the row that has an entry of {@code index}. */
+  private List<Value> readKey(IndexLayout index, byte[] entry, EntryCursor cursor) {
+    RecordReader fields = new RecordReader(index.fieldSlots().length);
+    fields.parseRecord(entry, 0, entry.length);
+    List<Integer> entrySlots = Arrays.stream(index.fieldSlots()).boxed().toList();
+    SearchKey key = new SearchKey();
+    if (layout.tableOrder != null) {
+      RecordBuilder builder = new RecordBuilder();
+      for (int field = 0; field < layout.keySlots.length; field++) {
+        builder.addValue(fields.getValue(entrySlots.lastIndexOf(layout.fieldColumns[field])));
+      }
+      int size = builder.buildRecordInBuffer();
+      key.setRecord(builder.getBuffer(), size);
+    } else if (fields.getValue(entrySlots.size() - 1) instanceof Value.IntegerValue rowid) {
+      key.setRowid(rowid.value());
+    }
+    if (layout.keyIndex == null) {
+      return List.of(Value.ofInteger(key.getRowid()));
+    }
+    byte[] record = Objects.requireNonNull(cursor.findPayload(key), index.name());
+    StoredRow row = new StoredRow(layout);
+    row.loadRecord(key.getRowid(), record, 0, record.length);
+    return Arrays.stream(layout.keySlots).mapToObj(row::getVisibleValue).toList();
+  }
+}

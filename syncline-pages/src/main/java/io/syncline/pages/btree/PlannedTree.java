@@ -1,0 +1,155 @@
+package io.syncline.pages.btree;
+
+import io.syncline.pages.file.PageSource;
+import io.syncline.pages.sort.SortSpace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One B-tree of a {@link PlannedPages}. It follows the snapshot until it is first edited. From then
+ * on it is <em>detached</em>: it hides what clients commit to the tree, so its owner must apply
+ * their changes, which {@link #visitChanges} reports. Used by one task at a time.
+ */
+public final class PlannedTree {
+  /** Each range keeps a few pages on the heap until all have ended. */
+  private static final int MAX_RANGE_COUNT = 64;
+
+  /** Converts the task pool's number of edits in a range to bytes. */
+  private static final int BYTES_PER_EDIT = 256;
+
+  final PlannedPages pages;
+  final int rootPageNumber;
+  final TreeFormat format;
+  final @Nullable KeyOrder keyOrder;
+
+  /** The order of the fields that identify an entry. */
+  final @Nullable KeyOrder uniqueOrder;
+
+  volatile boolean hasWrittenOverflow;
+  private @Nullable TreeDiff diff;
+
+  /** Receives the payloads of an entry that a client has changed. Null stands for no entry. */
+  public interface ChangeVisitor {
+    void visitChange(long rowid, byte @Nullable [] oldPayload, byte @Nullable [] newPayload);
+  }
+
+  /** A table B-tree has no {@code keyOrder}. The first {@code keyFieldCount} fields are unique. */
+  public PlannedTree(
+      PlannedPages pages, int rootPageNumber, @Nullable KeyOrder keyOrder, int keyFieldCount) {
+    this.pages = pages;
+    this.rootPageNumber = rootPageNumber;
+    this.keyOrder = keyOrder;
+    uniqueOrder = keyOrder == null ? null : keyOrder.limitFields(keyFieldCount);
+    format =
+        new TreeFormat(keyOrder == null, pages.store.getPageSize(), pages.store.getUsableSize());
+  }
+
+  public boolean isDetached() {
+    return diff != null;
+  }
+
+  public EditSet createEditSet(SortSpace space) {
+    return new EditSet(space, uniqueOrder);
+  }
+
+  /** Opens the tree as it is planned. */
+  public EntryCursor openPlannedCursor() {
+    return new EntryCursor(openReader(isDetached() ? pages : pages.store), null);
+  }
+
+  /** Opens the present snapshot. A client's later change of an entry that it reads is reported. */
+  public EntryCursor openSnapshotCursor() {
+    return new EntryCursor(openReader(pages.store), pages.overflowOwners);
+  }
+
+  /** During a rebase, opens the snapshot on which the tree was last planned. */
+  public EntryCursor openPreviousCursor() {
+    return new EntryCursor(openReader(pages.getPreviousSnapshot()), null);
+  }
+
+  TreeReader openReader(PageSource source) {
+    return new TreeReader(source, format, rootPageNumber, keyOrder, pages.tasks::reserveHeap);
+  }
+
+  /** During a rebase, visits in key order the entries that clients have changed. */
+  public void visitChanges(ChangeVisitor visitor) {
+    if (diff != null) {
+      diff.visitChanges(visitor);
+    }
+  }
+
+  /**
+   * Applies {@code edits}, with one resolver for each key range. Only the first call has parallel
+   * ranges, because they share pages, which only a snapshot keeps readable.
+   */
+  public void applyEdits(EditSet edits, Supplier<EntryResolver> resolvers) {
+    if (edits.isEmpty()) {
+      return;
+    }
+    boolean isFirst = diff == null;
+    List<byte @Nullable []> bounds = new ArrayList<>();
+    bounds.add(null);
+    if (isFirst) {
+      diff = pages.detachTree(this);
+      long rangeSize =
+          Math.max(
+              (long) BYTES_PER_EDIT * pages.tasks.getRangeSize(),
+              edits.getByteCount() / MAX_RANGE_COUNT);
+      bounds.addAll(edits.sorter.splitKeys(null, null, rangeSize));
+    }
+    bounds.add(null);
+
+    @Nullable TreeWriter[] ranges = new TreeWriter[bounds.size() - 1];
+    pages.tasks.runEach(
+        ranges.length,
+        index ->
+            ranges[index] =
+                rewriteRange(edits, bounds.get(index), bounds.get(index + 1), isFirst, resolvers));
+
+    PagePool pool = new PagePool(pages);
+    TreeWriter writer = null;
+    for (TreeWriter range : ranges) {
+      if (range != null) {
+        writer = writer != null ? writer : new TreeWriter(pages, pool, format);
+        writer.addContents(range);
+      }
+    }
+    if (writer != null) {
+      writer.finishTree(rootPageNumber);
+    }
+    pool.returnAllPages();
+  }
+
+  /** The bounds are sort keys, and the range in the tree starts at the first edit after each. */
+  private @Nullable TreeWriter rewriteRange(
+      EditSet edits,
+      byte @Nullable [] startBound,
+      byte @Nullable [] endBound,
+      boolean readsSnapshot,
+      Supplier<EntryResolver> resolvers) {
+    SearchKey start = startBound == null ? null : findFirstKey(edits, startBound, endBound);
+    if (startBound != null && start == null) {
+      return null;
+    }
+    SearchKey end = endBound == null ? null : findFirstKey(edits, endBound, null);
+    EntryResolver resolver = resolvers.get();
+    TreeWriter writer =
+        new RangeRewriter(
+                this,
+                openReader(readsSnapshot ? pages.store : pages),
+                readsSnapshot ? pages.overflowOwners : null,
+                new EditCursor(edits, startBound, endBound),
+                resolver)
+            .rewriteRange(start, end);
+    resolver.close();
+    return writer;
+  }
+
+  private static @Nullable SearchKey findFirstKey(
+      EditSet edits, byte[] startBound, byte @Nullable [] endBound) {
+    EditCursor cursor = new EditCursor(edits, startBound, endBound);
+    return cursor.advance() ? cursor.key : null;
+  }
+}
