@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Upgrades a fleet that an earlier release wrote, one site at a time, and checks that it converges.
-# Releases 0.3.0 to 0.5.0 must keep syncing meanwhile. Earlier ones must be refused, and keep their edits.
+# Release 0.5.0 must keep syncing meanwhile. Earlier ones must be refused, and keep their edits.
 # Usage: test-upgrade.sh PREVIOUS_LAUNCHER CURRENT_LAUNCHER [FIRST_PORT]
 set -euo pipefail
 old=$(realpath "$1")
@@ -64,7 +64,7 @@ publish_transform() {
 }
 
 publish_key_change() {
-  publish_migration "$new" V5__part_key "${1:-}"'CREATE TABLE new_part(code TEXT PRIMARY KEY);
+  publish_migration "$new" V5__part_key 'CREATE TABLE new_part(code TEXT PRIMARY KEY);
     INSERT INTO new_part SELECT code FROM part; DROP TABLE part; ALTER TABLE new_part RENAME TO part'
 }
 
@@ -94,31 +94,15 @@ upgrade_fleet_at_level_5() {
   upgrade_server south
 }
 
-upgrade_fleet_below_level_5() {
-  sync_mixed_fleet
-  expect_failure 'have not reported release .*: south,pinned;' "$new" raise-level hq --past late
-  "$new" raise-level hq --past south,pinned,late
-  publish_key_change
-  insert_row early
-  for site in late south; do insert_row $site cents 125; done
-  "$new" sync early
-  expect_failure 'upgrade the depot' "$new" sync early --depot "127.0.0.1:${ports[south]}"
-  expect_failure 'its own edits were delivered' "$old" sync late --depot "127.0.0.1:${ports[hq]}"
-  for site in late south; do
-    [ "$(query_site $site 'SELECT schema_version, sum(id) FROM syncline_status, part')" = '4|3' ]
-  done
-  upgrade_server south
-}
-
 upgrade_refused_fleet() {
-  expect_failure 'syncs only with 0.3.0 or later' "$new" sync early
+  expect_failure 'syncs only with 0.5.0 or later' "$new" sync early
   for server in north hq south; do
     upgrade_server $server
     for site in hq north south early late; do insert_row $site; done
   done
   expect_failure 'upgrade Syncline on late' "$old" sync late
   publish_transform
-  publish_key_change 'PRAGMA syncline_corrections = OFF;' # The laptops have not synced, so the level is still 3.
+  publish_key_change
 }
 
 mkdir migrations
@@ -149,7 +133,6 @@ fi
 
 case $("$old" --version) in
   *0.5.0) upgrade_fleet_at_level_5 ;;
-  *0.[34].0) upgrade_fleet_below_level_5 ;;
   *) upgrade_refused_fleet ;;
 esac
 

@@ -90,6 +90,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Revoked depots](revoked-depots.md) | What can a stolen depot key still write? |
 | [Rolling upgrade](rolling-upgrade.md) | How do releases coexist? |
 | [Feature level](feature-level.md) | How does the previous release keep pulling during an upgrade? |
+| [Old releases](old-releases.md) | Why does a release sync only with the previous one? |
 | [Snapshot transfer](snapshot-transfer.md) | How is a 2 GB file sent so that it can resume? |
 | [Snapshot catch-up](snapshot-catch-up.md) | When is a snapshot faster than the log? |
 | [Rebuilding a replica](rebuild-pipeline.md) | How does a site replace its contents without showing a part of them? |

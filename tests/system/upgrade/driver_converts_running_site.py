@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""UPGRADE-1: the new JDBC driver must not convert data.db while 'sync --watch' of release 0.1.0 runs."""
+"""UPGRADE-1: the new JDBC driver must not convert data.db while 'sync --watch' of release 0.5.0 runs."""
 
 import subprocess
 import sys
@@ -15,7 +15,7 @@ PRICE_QUERY = "SELECT price FROM job WHERE id = 1"
 
 
 def connect_beside_previous_release(fleet: Fleet, is_control: bool) -> None:
-    fleet.launcher = get_previous_launcher()
+    fleet.launcher = get_previous_launcher("0.5.0")
     fleet.start_headquarters(JOB_SQL)
     fleet.add_devices("a")
     fleet.servers["watch"] = subprocess.Popen(

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""UPGRADE-1: export must not convert data.db while a server of release 0.1.0 has the directory open."""
+"""UPGRADE-1: export must not convert data.db while a server of release 0.5.0 has the directory open."""
 
 import sys
 import time
@@ -13,13 +13,13 @@ MERGE_TIMEOUT_S = 20
 
 
 def export_beside_previous_release(fleet: Fleet, is_control: bool) -> None:
-    fleet.launcher = get_previous_launcher()
+    fleet.launcher = get_previous_launcher("0.5.0")
     fleet.start_headquarters(JOB_SQL)
     fleet.add_devices("a")
     fleet.launcher = LAUNCHER
     fleet.run_command("backup" if is_control else "export", HEADQUARTERS, fleet.root / "output", expected_code=None)
 
-    fleet.launcher = get_previous_launcher()
+    fleet.launcher = get_previous_launcher("0.5.0")
     fleet.execute_sql("a", "UPDATE job SET price = 11 WHERE id = 1")
     fleet.sync_device("a")
     query = "SELECT price FROM job WHERE id = 1"

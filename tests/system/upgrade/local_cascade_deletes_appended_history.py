@@ -2,7 +2,7 @@
 """U1: a trigger from 0.4.0 keeps the children that it does not insert again (local-objects.md, What a trigger sees).
 
 The trigger replaces a job's local row, and appends one row to its history.
-Trigger: the laptop is upgraded before the third UPDATE. The control stays on 0.4.0.
+Trigger: the fleet is upgraded before the third UPDATE. The control stays on 0.4.0.
 """
 
 import sys
@@ -10,6 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import LAUNCHER, Fleet, check_equal, get_previous_launcher, run_scenario
+from support.sync_processes import stop_server
 
 LOCAL_SQL = """
 CREATE TABLE local_job(id INTEGER PRIMARY KEY, price);
@@ -28,7 +29,9 @@ def append_across_upgrade(fleet: Fleet, is_control: bool) -> None:
     fleet.execute_sql("reader", LOCAL_SQL)
     for price in 1, 2, 3:
         if price == 3 and not is_control:
+            stop_server(fleet, "hq")
             fleet.launcher = LAUNCHER
+            fleet.start_server("hq")
             fleet.sync_all()
         fleet.execute_sql("author", f"UPDATE job SET price = {price}")
         fleet.sync_all()

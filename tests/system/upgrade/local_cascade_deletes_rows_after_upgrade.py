@@ -11,6 +11,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import LAUNCHER, Fleet, SetupError, check_equal, get_previous_launcher, run_scenario
+from support.sync_processes import stop_server
 
 LOCAL_SQL = """
 CREATE TABLE local_job(id INTEGER PRIMARY KEY, title TEXT);
@@ -48,7 +49,9 @@ def rename_job(fleet: Fleet, is_control: bool, upgrade_step_sql: str = UPGRADE_S
         raise SetupError("release 0.4.0 has not kept the reading")
 
     fleet.execute_sql("laptop", upgrade_step_sql)
+    stop_server(fleet, "hq")
     fleet.launcher = LAUNCHER
+    fleet.start_server("hq")
     merge_edit(fleet, "UPDATE job SET title = 'pump 2'")
     warnings = fleet.get_status("laptop")["warnings"]
     check_equal(fleet.query_rows("laptop", QUERY), [("pump 2", "4.2 bar")], f"the laptop's checklist, {warnings=}")

@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
-"""P1, P9: a site on 0.2.0 merges nothing that this release wrote. It is told to upgrade, which delivers its edits.
+"""P1: a site on 0.4.0 merges nothing that this release wrote. It is told to upgrade, which delivers its edits.
 
-That release misreads an edit's completeness time, and would list a knowingly replaced write as a conflict.
 In the control every site runs this release.
 """
 
@@ -15,7 +14,7 @@ from support.sync_processes import try_sync
 
 
 def refuse_old_release(fleet: Fleet, is_control: bool) -> None:
-    fleet.launcher = old_launcher = LAUNCHER if is_control else get_previous_launcher("0.2.0")
+    fleet.launcher = old_launcher = LAUNCHER if is_control else get_previous_launcher("0.4.0")
     fleet.start_headquarters(JOB_SCHEMA_SQL)
     fleet.add_depot("north")
     fleet.add_devices("old", "upgraded")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The rows of a file that release 0.4.0 has published and corrected keep their keys and random values (L3, U1).
 
-Trigger: headquarters is upgraded between two corrections. The second one's edits change a joined row, the spelling of
+Trigger: the fleet is upgraded between two corrections. The second one's edits change a joined row, the spelling of
 a group and a key from min(id). In the control, this release does everything.
 """
 
@@ -41,8 +41,7 @@ ORDER BY 1"""
 
 
 def upgrade_between_corrections(fleet: Fleet, is_control: bool) -> None:
-    previous_launcher = LAUNCHER if is_control else get_previous_launcher("0.4.0")
-    fleet.launcher = previous_launcher
+    fleet.launcher = LAUNCHER if is_control else get_previous_launcher("0.4.0")
     fleet.start_headquarters(SCHEMA_SQL)
     fleet.add_devices("ana", "ben")
     fleet.execute_sql("ana", FIRST_EDIT_SQL)
@@ -55,7 +54,6 @@ def upgrade_between_corrections(fleet: Fleet, is_control: bool) -> None:
     stop_server(fleet, HEADQUARTERS)
     fleet.launcher = LAUNCHER
     fleet.start_server(HEADQUARTERS)
-    fleet.launcher = previous_launcher
     fleet.sync_device("ben")
     wait_for_corrections(fleet, "ben")
     fleet.sync_all()

@@ -9,6 +9,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import LAUNCHER, Fleet, check_equal, get_previous_launcher, run_scenario
+from support.sync_processes import stop_server
 
 
 def upgrade_replica(fleet: Fleet, is_control: bool) -> None:
@@ -19,7 +20,9 @@ def upgrade_replica(fleet: Fleet, is_control: bool) -> None:
     for name in ("a", "b"):
         fleet.execute_sql(name, f"INSERT INTO meter VALUES ('{name}', 'S', NULL)")
         fleet.sync_device(name)
+    stop_server(fleet, "hq")
     fleet.launcher = LAUNCHER
+    fleet.start_server("hq")
     fleet.run_command("status", "b")
     fleet.execute_sql("b", "INSERT INTO meter VALUES ('c', 'S', NULL) ON CONFLICT DO UPDATE SET note = 'upserted'")
     fleet.sync_device("b")

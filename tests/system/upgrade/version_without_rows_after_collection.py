@@ -34,7 +34,7 @@ def restart_servers(fleet: Fleet, *sites: str) -> None:
 
 def migrate_after_collection(fleet: Fleet, is_control: bool) -> None:
     current_launcher = fleet.launcher
-    previous_launcher = fleet.launcher = get_previous_launcher("0.3.0")
+    previous_launcher = fleet.launcher = get_previous_launcher("0.5.0")
     fleet.start_headquarters(SCHEMA + "CREATE TABLE visit(id INTEGER PRIMARY KEY, note TEXT);")
     fleet.add_depot("north")
     fleet.add_depot("south")
@@ -45,7 +45,7 @@ def migrate_after_collection(fleet: Fleet, is_control: bool) -> None:
     for sql in MIGRATIONS:
         fleet.publish_migration(sql)
 
-    if not is_control:  # The depot north and its laptop stay on 0.3.0 for 12 more days.
+    if not is_control:  # The depot north and its laptop stay on 0.5.0 for 12 more days.
         for site in list(fleet.servers):
             fleet.kill_server(site)
         fleet.environment = get_skewed_environment("+12d")

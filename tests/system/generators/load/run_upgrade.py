@@ -67,7 +67,7 @@ QUERIES = {
 }
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("seed", type=int)
-parser.add_argument("--old-release", default="0.4.0", choices=["0.3.0", "0.4.0"])
+parser.add_argument("--old-release", default="0.5.0", choices=["0.5.0"])
 parser.add_argument("--launcher", type=Path, default=LAUNCHER, help="the release under test; default: $SYNCLINE")
 parser.add_argument("--faults", default="kill,pause,backup", help=f"a subset of {','.join(FAULT_NAMES)}; may be empty")
 parser.add_argument("--step-seconds", type=float, default=2, help="duration of the load between two operator actions")
@@ -172,23 +172,24 @@ class Load:
 
 
 def compute_expected_values(transactions):
-    """Return {field: {key: value}}, and the ids of the jobs whose state was written only before version 3."""
+    """Return {field: {key: value}}."""
     expected = {field: {} for field in QUERIES}
     for job_id in range(1, JOB_COUNT + 1):
         expected["note"][job_id], expected["cents"][job_id], expected["state"][job_id] = "", 100, "new"
-    old_schema_jobs, new_schema_jobs = set(), set()
+    new_schema_jobs = set()
     for transaction in transactions:
         for field, key, value in transaction["writes"]:
             if field == "state":
-                (old_schema_jobs if transaction["version"] < 3 else new_schema_jobs).add(key)
-                if transaction["version"] < 3 and key in new_schema_jobs:
+                if transaction["version"] >= 3:
+                    new_schema_jobs.add(key)
+                elif key in new_schema_jobs:
                     continue  # A correction yields to a write on the new schema.
             if field == "line" and transaction["version"] < 4:
                 job_id, amount = map(int, value.split("/"))
                 expected["total"][job_id] = expected["total"].get(job_id, 0) + amount
             expected[field][key] = value
     expected["part"] = {key: label for key, label in expected["part"].items() if label is not None}
-    return expected, old_schema_jobs - new_schema_jobs
+    return expected
 
 
 class Upgrade:
@@ -349,11 +350,14 @@ class Upgrade:
             self.inject_fault()
 
     def raise_level(self):
-        def has_level(site):
-            return self.select_site(site).get_status(site)["feature_level"] == 5
+        def has_level():
+            return self.select_site("hq").get_status("hq")["feature_level"] == self.highest_level
 
-        check_true(poll_until(lambda: has_level("hq"), TIMEOUT_S, 2), "FEATURE_LEVEL: hq does not reach level 5")
-        self.record_event("level_5", "hq")
+        self.fleet.launcher = OPTIONS.launcher
+        self.fleet.run_command("init", "new-fleet")
+        self.highest_level = self.fleet.get_status("new-fleet")["feature_level"]
+        check_true(poll_until(has_level, TIMEOUT_S, 2), f"FEATURE_LEVEL: hq does not reach level {self.highest_level}")
+        self.record_event("highest_level", "hq")
         self.stop_site("offline")
         self.run_load()
         self.publish_migration(4)
@@ -366,7 +370,7 @@ class Upgrade:
         self.inject_fault()
         self.run_load()
 
-    def find_differences(self, expected, listed_jobs):
+    def find_differences(self, expected):
         differences = []
         for site in SITES:
             status = [self.read_status(site, name) for name in ("schema_version", "quarantined_edit_count")]
@@ -378,27 +382,17 @@ class Upgrade:
                 differences += [
                     f"{site}: {field} of {key} is {actual.get(key)!r}, expected {expected[field].get(key)!r}"
                     for key in actual.keys() | expected[field].keys()
-                    if actual.get(key) != expected[field].get(key) and not (field == "state" and key in listed_jobs)
+                    if actual.get(key) != expected[field].get(key)
                 ]
         return differences
 
-    def find_listed_jobs(self, expected, old_schema_jobs):
-        """Release 0.3.0 publishes version 3 without corrections, so its late values are only listed (L6)."""
-        if OPTIONS.old_release != "0.3.0":
-            return set()
-        listed_text = "".join(
-            self.select_site(site).run_command("quarantine", site, "--json", "--limit", 100000).stdout
-            for site in DEPOTS
-        )
-        return {key for key in old_schema_jobs if json.dumps(expected["state"][key]) in listed_text}
-
     def check_result(self):
         check_equal(self.load.violations[:3], [], f"the first of {len(self.load.violations)} violations under load")
-        expected, old_schema_jobs = compute_expected_values(self.load.transactions)
+        expected = compute_expected_values(self.load.transactions)
         differences = []
 
         def has_converged():
-            differences[:] = self.find_differences(expected, self.find_listed_jobs(expected, old_schema_jobs))
+            differences[:] = self.find_differences(expected)
             return not differences
 
         check_true(
@@ -410,7 +404,7 @@ class Upgrade:
             self.run_command("sync", site)
         for site in SITES:
             status = self.select_site(site).get_status(site)
-            check_equal(status["feature_level"], 5, f"FEATURE_LEVEL: {site}")
+            check_equal(status["feature_level"], self.highest_level, f"FEATURE_LEVEL: {site}")
             check_equal(status["pending_edit_count"], 0, f"UNSENT: pending_edit_count of {site}")
             check_equal(self.fleet.query_rows(site, "PRAGMA integrity_check"), [("ok",)], f"INTEGRITY: {site}")
             check_equal(self.fleet.query_rows(site, "SELECT * FROM syncline_differences"), [], f"DIFFERENCE: {site}")

@@ -18,7 +18,6 @@ import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
@@ -35,7 +34,6 @@ import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.migration.DropArchive;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.row.GarbageCollectionHorizon;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -87,7 +85,6 @@ class BatchSchedulerTest {
     fleet.publishMigration(
         "CREATE TABLE job(id INTEGER PRIMARY KEY, insert_id, state); CREATE TABLE ledger(id INTEGER PRIMARY KEY)");
     headquarters = fleet.createReplica();
-    FeatureLevelStore.raiseLevel(headquarters.getDatabase(), FeatureLevel.LEVEL_4);
     source = fleet.joinFrom(headquarters);
     IntStream.range(0, STREAM_COUNT).forEach(index -> streams.add(new ArrayList<>()));
   }
@@ -170,28 +167,23 @@ class BatchSchedulerTest {
     }
     fleet.commitBatch(source, "REPLACE INTO job VALUES (1, 2, 'new')");
 
-    ReplicaFixture.mergeBatches(reader, updateAsNewSite(source, FeatureLevel.LEVEL_5));
+    ReplicaFixture.mergeBatches(reader, updateAsNewSite(source));
 
     assertThat(readLedger(reader)).containsExactly(1);
     assertThat(readInsertIds(reader, "state = 'done'")).isEqualTo(Map.of(1, 1));
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "SQL, false, LEVEL_4",
-    "PAGE, false, LEVEL_5",
-    "SQL, true, LEVEL_5",
-    "PAGE, true, LEVEL_5"
-  })
+  @CsvSource({"SQL, false, true", "PAGE, false, false", "SQL, true, false", "PAGE, true, false"})
   void holdsUpdateOfAReinsertedRowWhoseDeleteIsInTransit(
-      WriterMode mode, boolean isInsertHeld, FeatureLevel level) {
+      WriterMode mode, boolean isInsertHeld, boolean isLegacy) {
     fleet.commitBatch(source, "INSERT INTO job VALUES (1, 1, 'new')");
     Replica reader = fleet.joinFrom(source).setWriterMode(mode);
     Batch delete = fleet.commitBatch(source, "DELETE FROM job");
     Replica inserter = fleet.joinFrom(source);
     Batch predecessor = fleet.commitBatch(inserter, "INSERT INTO job VALUES (2, 3, 'new')");
     Batch insert = fleet.commitBatch(inserter, "INSERT INTO job VALUES (1, 2, 'new')");
-    Batch update = updateAsNewSite(inserter, level);
+    Batch update = isLegacy ? encodeAtLevel3(updateAsNewSite(inserter)) : updateAsNewSite(inserter);
 
     for (Batch batch :
         isInsertHeld
@@ -205,9 +197,13 @@ class BatchSchedulerTest {
     assertThat(readInsertIds(reader, "state = 'done'")).isEqualTo(Map.of(1, 2));
   }
 
-  private Batch updateAsNewSite(Replica origin, FeatureLevel level) {
+  private Batch encodeAtLevel3(Batch batch) {
+    return ReplicaFixture.encodeAtLevel3(
+        batch, batch.header().getPredecessorHead(), source.getSchema().getCatalog());
+  }
+
+  private Batch updateAsNewSite(Replica origin) {
     Replica updater = fleet.joinFrom(origin);
-    FeatureLevelStore.writeLevel(updater.getDatabase(), level);
     return fleet.commitBatch(
         updater, "UPDATE job SET state = 'done' WHERE id = 1; INSERT INTO ledger VALUES (1)");
   }
@@ -392,7 +388,6 @@ class BatchSchedulerTest {
     Replica updater = fleet.joinFrom(source);
     Replica inserter = fleet.joinFrom(source);
     Replica reader = fleet.joinFrom(source);
-    FeatureLevelStore.writeLevel(updater.getDatabase(), FeatureLevel.LEVEL_3);
     deleteJob(headquarters, 1, 0);
     if (isInsertedAgain) {
       insertJob(inserter, 1, 1);
@@ -400,6 +395,7 @@ class BatchSchedulerTest {
     }
     collectClocks(updater);
     updateJobs(updater, "TRUE", 2);
+    streams.get(2).replaceAll(this::encodeAtLevel3);
 
     pullStreams(reader, 0, 2);
 

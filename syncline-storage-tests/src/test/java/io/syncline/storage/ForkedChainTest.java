@@ -4,16 +4,17 @@ import static io.syncline.storage.ReplicaFixture.mergeBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
-import io.syncline.core.util.FeatureLevel;
+import io.syncline.core.batch.ChainHead;
+import io.syncline.core.codec.Hash;
 import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.ForgottenPredecessors;
 import io.syncline.storage.batch.SealedBatches;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -38,6 +39,8 @@ class ForkedChainTest {
   private ReplicaFixture fleet;
   private Replica reader;
   private SiteCopy original;
+  private boolean isLevel3;
+  private final Map<Hash, ChainHead> level3HeadsByHash = new HashMap<>();
 
   /** Each of its batches inserts one row, which names the row of the batch's predecessor. */
   private final class SiteCopy {
@@ -54,8 +57,9 @@ class ForkedChainTest {
 
     Batch commitBatch() {
       int rowId = batches.size() + 1;
-      batches.add(
-          fleet.commitBatch(replica, "INSERT INTO link VALUES (" + rowId + ", " + lastRowId + ")"));
+      Batch batch =
+          fleet.commitBatch(replica, "INSERT INTO link VALUES (" + rowId + ", " + lastRowId + ")");
+      batches.add(isLevel3 ? encodeAtLevel3(batch) : batch);
       lastRowId = rowId;
       return batches.get(rowId - 1);
     }
@@ -149,7 +153,7 @@ class ForkedChainTest {
   @ParameterizedTest
   @ValueSource(ints = {60, 70})
   void holdsSuccessorOfABatchInTransitAtLevel3(int batchCount) {
-    FeatureLevelStore.writeLevel(original.replica.getDatabase(), FeatureLevel.LEVEL_3);
+    isLevel3 = true;
     deliverBatch(original.commitBatch());
     SiteCopy clone = original.createCopy();
     Batch first = clone.commitBatch();
@@ -224,6 +228,15 @@ class ForkedChainTest {
     }
 
     assertThat(mergeBatches(reader, second).getHeldEditCount()).isOne();
+  }
+
+  private Batch encodeAtLevel3(Batch batch) {
+    ChainHead predecessor =
+        level3HeadsByHash.getOrDefault(batch.header().predecessor(), ChainHead.EMPTY);
+    Batch encoded =
+        ReplicaFixture.encodeAtLevel3(batch, predecessor, reader.getSchema().getCatalog());
+    level3HeadsByHash.put(batch.hash(), encoded.toChainHead());
+    return encoded;
   }
 
   private void deliverBatch(Batch batch) {

@@ -3,9 +3,16 @@ package io.syncline.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.batch.BatchBuilder;
+import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.batch.BatchValidator;
+import io.syncline.core.batch.ChainHead;
+import io.syncline.core.batch.Section;
+import io.syncline.core.codec.ByteSource;
+import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.ResidualEffects;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.storage.batch.AppliedBatches;
@@ -87,6 +94,26 @@ public final class ReplicaFixture implements Clock, AutoCloseable {
   public Batch commitBatch(Replica replica, String sql) {
     executeSql(replica, sql);
     return sealBatch(replica);
+  }
+
+  /**
+   * Returns {@code batch} as release 0.3.0 sealed it after {@code predecessor}: without a segment,
+   * a cut, or the DELETEs that its UPDATEs saw.
+   */
+  static Batch encodeAtLevel3(Batch batch, ChainHead predecessor, Catalog catalog) {
+    BatchHeader header = batch.header();
+    ByteWriter body = new ByteWriter();
+    BatchBuilder builder = new BatchBuilder(catalog, header.schemaVersion(), body::writeBytes);
+    batch.forEachChunk(
+        chunk -> {
+          for (Section section : chunk.decodeSections()) {
+            section
+                .readRowsWithSeenInserts()
+                .forEachRemaining(row -> builder.addEdit(section.getTableId(), row));
+          }
+        });
+    return builder.buildBatch(
+        header.siteId(), predecessor, header.schemaHash(), () -> ByteSource.of(body.toByteArray()));
   }
 
   /**

@@ -41,7 +41,7 @@ public final class DroppedValueEraser {
 
   /**
    * Erases all dropped values from the snapshot from which a site is about to be created, unless
-   * its sender has. A snapshot file and release 0.3.0 have not.
+   * its sender has. That of a snapshot file has not.
    *
    * @return the filter that keeps them out of the site's later snapshots
    */

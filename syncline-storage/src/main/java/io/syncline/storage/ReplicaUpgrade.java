@@ -1,7 +1,6 @@
 package io.syncline.storage;
 
 import io.syncline.core.time.Clock;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.ConvertedKeyRepair;
@@ -13,8 +12,6 @@ import io.syncline.storage.batch.MaskedWrites;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SkippedEntries;
-import io.syncline.storage.capture.EnforcingIndexUpgrade;
-import io.syncline.storage.collection.CollectionCuts;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.localtrigger.ActionlessTriggers;
@@ -30,7 +27,6 @@ import io.syncline.storage.outbox.SynchronizationUpgrade;
 import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.report.StateViews;
 import io.syncline.storage.row.RowClockStore;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import io.syncline.storage.sqlite.UpgradeStep;
@@ -44,14 +40,12 @@ final class ReplicaUpgrade {
   private static final List<UpgradeStep> VERSION_4_STEPS =
       List.of(
           AppliedVectorStore.UPGRADE,
-          CollectionCuts.UPGRADE,
           new RestampingUpgrade(),
           FoldedClockStore::upgradeTable,
           LateEditQueue::createTables,
           OldApplication::upgradePin,
           RekeyedRows::createTable,
-          new DependencyUpgrade(),
-          new EnforcingIndexUpgrade());
+          new DependencyUpgrade());
 
   /** The steps from version 4 to version 5, in their order. */
   private static final List<UpgradeStep> VERSION_5_STEPS =
@@ -88,27 +82,8 @@ final class ReplicaUpgrade {
     }
   }
 
-  /**
-   * Converts a snapshot of the current version to the version of the fleet's feature level, in the
-   * caller's transaction.
-   */
-  static void downgradeSnapshot(Database snapshot) {
-    FeatureLevel level = FeatureLevelStore.readLevel(snapshot);
-    if (!level.isAtLeast(FeatureLevel.LEVEL_5)) {
-      revertSteps(VERSION_5_STEPS, snapshot);
-      ReplicaFormat.recordVersion4(snapshot);
-    }
-    if (!level.isAtLeast(FeatureLevel.LEVEL_4)) {
-      revertSteps(VERSION_4_STEPS, snapshot);
-      ReplicaFormat.recordVersion3(snapshot);
-    }
-  }
-
-  private static void revertSteps(List<UpgradeStep> steps, Database snapshot) {
-    for (int index = steps.size() - 1; index >= 0; index--) {
-      steps.get(index).downgradeSnapshot(snapshot);
-    }
-  }
+  /** Every release that this one syncs with loads the current version, so nothing is converted. */
+  static void downgradeSnapshot(Database snapshot) {}
 
   /** Tables come first, because the views and triggers refer to them. */
   private static void convertDatabase(Database database, Clock clock) {

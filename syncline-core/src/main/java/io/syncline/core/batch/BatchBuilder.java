@@ -146,7 +146,7 @@ public final class BatchBuilder {
     flushChunk(Chunk::encodeStreams);
   }
 
-  /** Selects {@link BatchHeader#EXTENDED_FORMAT_VERSION}, which needs feature level 4. */
+  /** Selects {@link BatchHeader#EXTENDED_FORMAT_VERSION}. */
   public void setSegmentLink(SegmentLink segmentLink) {
     this.segmentLink = segmentLink;
   }

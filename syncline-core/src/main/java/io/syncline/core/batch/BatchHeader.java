@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * {@link TimestampCodec}: {@code maxClock}, {@code minClock} and {@code predecessorClock}, each
  * relative to the one before.
  *
- * <p>Version 3, which needs feature level 4, adds a byte of flags after the clocks. The 4 bytes of
- * the predecessor's segment id follow it, then its receipt as 8 bytes of stream id and a varint
- * offset, and then the {@link PartitionGroup}, each if its flag is set.
+ * <p>Version 3 adds a byte of flags after the clocks. The 4 bytes of the predecessor's segment id
+ * follow it, then its receipt as 8 bytes of stream id and a varint offset, and then the {@link
+ * PartitionGroup}, each if its flag is set.
  *
  * <p>A header that {@code needsLevel5} starts with one more byte, {@link #LEVEL_5_PREFIX}. Release
  * 0.4.0 takes it for an unknown format version, and so does not merge the batch.
@@ -57,7 +57,7 @@ public record BatchHeader(
     SegmentLink segmentLink,
     @Nullable PartitionGroup group,
     boolean needsLevel5) {
-  /** The version of a batch without a segment or a group, which release 0.3.0 reads. */
+  /** The version of a batch without a segment or a group. */
   public static final int FORMAT_VERSION = 2;
 
   public static final int EXTENDED_FORMAT_VERSION = 3;

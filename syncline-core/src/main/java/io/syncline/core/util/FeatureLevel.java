@@ -9,13 +9,10 @@ import java.lang.module.ModuleDescriptor.Version;
  * accepts every format at every level.
  */
 public enum FeatureLevel {
-  /** Only what release 0.3.0 reads and applies with the same result. */
-  LEVEL_3(3, "0.3.0"),
-  /** Only what release 0.4.0 reads and applies with the same result. */
-  LEVEL_4(4, "0.4.0"),
+  /** Only what release 0.5.0 reads and applies with the same result. */
   LEVEL_5(5, "0.5.0");
 
-  public static final FeatureLevel LOWEST = LEVEL_3;
+  public static final FeatureLevel LOWEST = LEVEL_5;
   public static final FeatureLevel HIGHEST = LEVEL_5;
 
   private final int number;
@@ -26,12 +23,16 @@ public enum FeatureLevel {
     this.minRelease = minRelease;
   }
 
-  /** Returns the highest level that {@code number} allows, and at least {@link #LOWEST}. */
+  /**
+   * Returns the highest level that {@code number} allows. A lower number than that of {@link
+   * #LOWEST} counts as that level, because no site syncs with a release that needs it.
+   */
   public static FeatureLevel fromNumber(long number) {
-    if (number >= LEVEL_5.number) {
-      return LEVEL_5;
+    FeatureLevel allowed = LOWEST;
+    for (FeatureLevel level : values()) {
+      allowed = level.number <= number ? level : allowed;
     }
-    return number >= LEVEL_4.number ? LEVEL_4 : LEVEL_3;
+    return allowed;
   }
 
   public int getNumber() {

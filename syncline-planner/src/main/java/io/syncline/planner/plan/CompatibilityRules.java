@@ -33,17 +33,12 @@ final class CompatibilityRules {
    * Checks the pragma's {@code version}, if not 0, against the result of {@link
    * #findOldestVersion}.
    */
-  void checkPragma(
-      int version, int oldestCompatibleVersion, boolean isSupported, Diagnostics diagnostics) {
+  void checkPragma(int version, int oldestCompatibleVersion, Diagnostics diagnostics) {
     if (version == 0) {
       return;
     }
     diagnostics.setLocation("PRAGMA syncline_compatible_from");
-    if (!isSupported) {
-      diagnostics.addObstacle(
-          "the fleet's feature level still admits sites of release 0.3.0",
-          "upgrade those sites or run `syncline raise-level`, or remove the pragma");
-    } else if (oldestCompatibleVersion == 0) {
+    if (oldestCompatibleVersion == 0) {
       diagnostics.addObstacle(
           "the file does more than add tables, views, non-unique indexes and columns that show their default",
           "remove the pragma, or move the other statements to a later file");

@@ -38,14 +38,8 @@ final class DataTracer {
   private final ExpressionEvaluator evaluator;
   private final ResidualFootprint footprint;
   private final TransformBudget budget;
-  private final boolean tracesOwnRowTriggers;
 
-  DataTracer(
-      DraftObjects draft,
-      ExpressionEvaluator evaluator,
-      ResidualFootprint footprint,
-      boolean tracesOwnRowTriggers) {
-    this.tracesOwnRowTriggers = tracesOwnRowTriggers;
+  DataTracer(DraftObjects draft, ExpressionEvaluator evaluator, ResidualFootprint footprint) {
     this.draft = draft;
     this.evaluator = evaluator;
     this.footprint = footprint;
@@ -57,8 +51,7 @@ final class DataTracer {
     SqlStatement statement = entry.isOutline() ? expandOutline(entry.parsed()) : entry.parsed();
     List<SqlStatement> indirectStatements =
         StatementReach.findIndirectStatements(statement, draft, enforcesForeignKeys);
-    if (tracesOwnRowTriggers
-        && !entry.isOutline()
+    if (!entry.isOutline()
         && indirectStatements.size() == 1
         && traceUpdateWithTrigger(statement, indirectStatements.get(0))) {
       return true;

@@ -11,7 +11,6 @@ import io.syncline.core.schema.ValidationError;
 import io.syncline.core.sql.SqlSyntaxException;
 import io.syncline.core.sql.SqlText;
 import io.syncline.core.time.Clock;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.migration.step.StepRunner;
@@ -35,7 +34,6 @@ public final class MigrationPlanner implements AutoCloseable {
   private final Set<String> partitionColumnNames = new HashSet<>();
   private Catalog catalog = Catalog.EMPTY;
   private Hash previousHash = Hash.ZERO;
-  private boolean supportsCorrections = true;
 
   /** Starts after {@code history}, which holds every version from 1 in order. */
   public MigrationPlanner(List<Migration> history, Clock clock) {
@@ -53,11 +51,6 @@ public final class MigrationPlanner implements AutoCloseable {
                 migration,
                 compatibility.findOldestVersion(
                     migration, !migration.getResidualEffects().tables().isEmpty())));
-  }
-
-  /** Plans only what a fleet at {@code level} can read. The default is the highest level. */
-  public void setFeatureLevel(FeatureLevel level) {
-    supportsCorrections = level.isAtLeast(FeatureLevel.LEVEL_4);
   }
 
   /** Makes version 1 that of a partitioned fleet. Later versions inherit the column. */
@@ -162,7 +155,6 @@ public final class MigrationPlanner implements AutoCloseable {
             localNames,
             header.createdAtMillis(),
             script.canRebuildTable(),
-            supportsCorrections,
             ScriptOptions.parse(script));
     try (SchemaDraft draft = new SchemaDraft(siteSchema, catalog, settings, diagnostics);
         Database nextSchema = DeclaredSchema.copyIntoMemory(siteSchema)) {
@@ -193,11 +185,8 @@ public final class MigrationPlanner implements AutoCloseable {
               draft.getFootprint().getColumnIdsByTableId(),
               draft.isCorrectable() ? draft.getCorrectionPlanner().createRules(target) : null);
       int oldestVersion =
-          supportsCorrections
-              ? compatibility.findOldestVersion(migration, !dataScript.usedColumnIds().isEmpty())
-              : 0;
-      compatibility.checkPragma(
-          header.compatibleVersion(), oldestVersion, supportsCorrections, diagnostics);
+          compatibility.findOldestVersion(migration, !dataScript.usedColumnIds().isEmpty());
+      compatibility.checkPragma(header.compatibleVersion(), oldestVersion, diagnostics);
       CompatibilityRules.checkForeignKeyActions(
           header.compatibleVersion(), nextSchema, migration.getCatalog(), diagnostics);
       return new MigrationPlan(

@@ -57,13 +57,11 @@ public final class SchemaDraft implements AutoCloseable {
    *
    * @param unreplicatedTables new tables that stay local although they are not named local_*
    * @param epochMillis the value of the current time in transforms
-   * @param supportsCorrections whether every site can read a migration that has corrections
    */
   public record Settings(
       Collection<String> unreplicatedTables,
       long epochMillis,
       boolean canRebuildTable,
-      boolean supportsCorrections,
       ScriptOptions options) {}
 
   /** Starts from a copy of {@code siteSchema}, which holds the objects of {@code previous}. */
@@ -75,7 +73,7 @@ public final class SchemaDraft implements AutoCloseable {
     objects = new DraftObjects(database, previous, settings.unreplicatedTables());
     evaluator = new ExpressionEvaluator(settings.epochMillis());
     footprint = new ResidualFootprint(objects);
-    dataTracer = new DataTracer(objects, evaluator, footprint, settings.supportsCorrections());
+    dataTracer = new DataTracer(objects, evaluator, footprint);
     options = settings.options();
     correctionPlanner = new CorrectionPlanner(objects, settings);
     session = new ScriptSession(database, settings.canRebuildTable());

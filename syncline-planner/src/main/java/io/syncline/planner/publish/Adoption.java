@@ -209,8 +209,7 @@ public final class Adoption {
       }
     }
     SchemaDraft.Settings settings =
-        new SchemaDraft.Settings(
-            unreplicatedTables, createdAtMillis, false, false, ScriptOptions.DEFAULT);
+        new SchemaDraft.Settings(unreplicatedTables, createdAtMillis, false, ScriptOptions.DEFAULT);
     Catalog empty =
         partitionColumn == null
             ? Catalog.EMPTY

@@ -1,6 +1,7 @@
 package io.syncline.planner.publish;
 
 import io.syncline.core.SynclineException;
+import io.syncline.core.migration.CorrectionRecipe;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.schema.SchemaRefusedException;
 import io.syncline.core.schema.ValidationError;
@@ -11,7 +12,6 @@ import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.planner.plan.MigrationScript;
 import io.syncline.storage.migration.DropArchive;
 import io.syncline.storage.migration.ReplicaSchema;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.PartitionStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,9 +27,16 @@ import java.util.stream.Stream;
 public final class MigrationWorkflow {
 
   private final ReplicaSchema schema;
+  private final int identityVersion;
 
   public MigrationWorkflow(ReplicaSchema schema) {
+    this(schema, CorrectionRecipe.LATEST_IDENTITY_VERSION);
+  }
+
+  /** Tests pass a lower {@code identityVersion} to generate the recipes that old fleets store. */
+  public MigrationWorkflow(ReplicaSchema schema, int identityVersion) {
     this.schema = schema;
+    this.identityVersion = identityVersion;
   }
 
   /**
@@ -42,7 +49,6 @@ public final class MigrationWorkflow {
     List<MigrationPlan> plans = new ArrayList<>();
     try (MigrationPlanner planner =
         new MigrationPlanner(history, schema.getClock(), unreplicatedTables)) {
-      planner.setFeatureLevel(FeatureLevelStore.readLevel(schema.getDatabase()));
       new PartitionStore(schema.getDatabase())
           .findColumnName()
           .ifPresent(planner::setPartitionColumn);
@@ -87,7 +93,8 @@ public final class MigrationWorkflow {
   public MigrationDryRun runOnCopy(
       List<MigrationPlan> plans, Path scratchDirectory, boolean keepsShadows) {
     plans.stream().findFirst().ifPresent(plan -> checkReadyFor(plan.migration()));
-    MigrationDryRun dryRun = new MigrationDryRun(schema, scratchDirectory, keepsShadows);
+    MigrationDryRun dryRun =
+        new MigrationDryRun(schema, scratchDirectory, keepsShadows, identityVersion);
     try {
       dryRun.runPlans(plans);
       return dryRun;

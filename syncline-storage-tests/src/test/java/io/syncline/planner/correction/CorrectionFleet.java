@@ -6,6 +6,7 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchValidator;
 import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.migration.CorrectionRecipe;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
@@ -52,6 +53,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   private long epochMillis = Clock.SYSTEM.getEpochMillis();
   private int directoryCount;
   private boolean awaitsCorrections;
+  private int identityVersion = CorrectionRecipe.LATEST_IDENTITY_VERSION;
   private Consumer<Replica> stateListener = site -> {};
   private BatchLog.Coverage logCoverage = BatchLog.Coverage.COMPLETE;
 
@@ -101,6 +103,14 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   }
 
   /** Publishes {@code sql}, applies it at headquarters only, and returns the plan's text. */
+  /** If {@code isLegacy}, later migrations are those that a fleet stored at feature level 4. */
+  void setLegacyRecipes(boolean isLegacy) {
+    identityVersion =
+        isLegacy
+            ? CorrectionRecipe.LEGACY_IDENTITY_VERSION
+            : CorrectionRecipe.LATEST_IDENTITY_VERSION;
+  }
+
   String publishMigration(String sql) {
     return publishMigration(sql, () -> {});
   }
@@ -109,7 +119,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
     advanceTime(Duration.ofSeconds(1));
     Replica headquarters = getHeadquarters();
     try (MigrationDryRun dryRun =
-        new MigrationWorkflow(headquarters.getSchema())
+        new MigrationWorkflow(headquarters.getSchema(), identityVersion)
             .runOnCopy(
                 List.of(MigrationPlanner.planNext(migrations, sql, this)), createDirectory())) {
       afterDryRun.run();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.Hash;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
@@ -12,7 +11,6 @@ import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.merge.WriterMode;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,16 +94,17 @@ class GeneratedCorrectionTest {
     random = new SplittableRandom(seed);
     generator = new FileGenerator(random);
     Arrival arrival = Arrival.values()[(int) (seed % Arrival.values().length)];
-    FeatureLevel level = random.nextBoolean() ? FeatureLevel.LEVEL_4 : FeatureLevel.LEVEL_5;
+    boolean isLegacy = random.nextBoolean();
     description.append(
         Text.format(
-            "seed=%d %s %s\n%s", seed, arrival, level, String.join("--\n", generator.getFiles())));
+            "seed=%d %s isLegacy=%s\n%s",
+            seed, arrival, isLegacy, String.join("--\n", generator.getFiles())));
     try (CorrectionFleet openFleet =
         new CorrectionFleet(
             directory, 4, WriterMode.SQL, FileGenerator.SCHEMA + FileGenerator.ROWS)) {
       fleet = openFleet;
       fleet.setAwaitsCorrections(awaitsCorrections);
-      FeatureLevelStore.writeLevel(fleet.getHeadquarters().getDatabase(), level);
+      fleet.setLegacyRecipes(isLegacy);
       Set<LateValue> initialValues = readValues(fleet.getHeadquarters().getDatabase());
       List<List<Batch>> batchesByAuthor = makeLateEdits();
       Replica observer = fleet.getReplicas().get(3);

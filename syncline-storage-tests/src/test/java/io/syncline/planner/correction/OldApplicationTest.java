@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.sqlite.StorageException;
@@ -13,7 +12,6 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.migration.OldApplication;
 import io.syncline.storage.row.GarbageCollectionHorizon;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
@@ -203,7 +201,7 @@ class OldApplicationTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void offlineReplaceKeepsConcurrentValues(int seed) {
-    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    publishAdditions();
     laptop.getDatabase().executeScript("PRAGMA recursive_triggers = " + seed % 2);
     fleet
         .getReplicas()
@@ -249,7 +247,7 @@ class OldApplicationTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
   void concurrentEditsOfReplacedRowsConverge(int seed) {
-    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    publishAdditions();
     laptop.getDatabase().executeScript("PRAGMA recursive_triggers = " + seed % 2);
     SplittableRandom random = new SplittableRandom(seed);
     List<String> oldTemplates =
@@ -298,7 +296,7 @@ class OldApplicationTest {
   /** Headquarters collects its clocks while the deleted row has an UPDATE after its DELETE. */
   @Test
   void replaceRevealsSameValueAfterCollection() {
-    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    publishAdditions();
     Replica headquarters = fleet.getHeadquarters();
     fleet.editRows(headquarters, "INSERT INTO job(id) VALUES (1)");
     fleet.exchangeBatches();
@@ -319,7 +317,7 @@ class OldApplicationTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void replacesOfCollectedRowsConverge(int seed) {
-    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    publishAdditions();
     fleet
         .getReplicas()
         .forEach(site -> site.setWriterMode(seed < 2 ? WriterMode.SQL : WriterMode.PAGE));
@@ -363,7 +361,7 @@ class OldApplicationTest {
     "true, (SELECT 2 * id FROM tag)"
   })
   void lateReplaceKeepsConvertedValue(boolean isCollected, String factorSql) {
-    publishAdditionsAtLevel(FeatureLevel.LEVEL_5);
+    publishAdditions();
     fleet.editRows(
         fleet.getHeadquarters(), "INSERT INTO job(id, state, priority) VALUES (1, 'new', 5)");
     fleet.exchangeBatches();
@@ -379,22 +377,19 @@ class OldApplicationTest {
     fleet.assertRows("SELECT state, priority, kind FROM job", "'done'|10|'done'");
   }
 
-  /** Release 0.4.0 rejects an INSERT that omits a column of its version. */
-  @ParameterizedTest
-  @CsvSource({"LEVEL_4, 4", "LEVEL_5, 2"})
-  void replaceOmitsAddedColumnsFromLevel5(FeatureLevel level, long expectedCellCount) {
-    publishAdditionsAtLevel(level);
+  @Test
+  void replaceOmitsAddedColumns() {
+    publishAdditions();
     fleet.editRows(fleet.getHeadquarters(), "INSERT INTO job(id, priority) VALUES (1, 5)");
     fleet.exchangeBatches();
     runAtFleetTime("REPLACE INTO job(id, state) VALUES (1, 'done')");
 
-    assertThat(laptop.sealEdits()).map(BatchHeader::cellCount).containsExactly(expectedCellCount);
+    assertThat(laptop.sealEdits()).map(BatchHeader::cellCount).containsExactly(2L);
   }
 
-  private void publishAdditionsAtLevel(FeatureLevel level) {
+  private void publishAdditions() {
     fleet.publishMigration(PRAGMA + ADDITIONS);
     fleet.syncAll();
-    FeatureLevelStore.writeLevel(laptop.getDatabase(), level);
   }
 
   private void collectClocks(Replica site) {

@@ -2,14 +2,12 @@ package io.syncline.planner.correction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.ExpectedFailure;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.merge.WriterMode;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +51,6 @@ class PublishedKeyTest {
   void createFleet(@TempDir Path directory) {
     fleet = new CorrectionFleet(directory, 2, WriterMode.SQL, SCHEMA);
     laptop = fleet.getReplicas().get(1);
-    setLevel(FeatureLevel.LEVEL_5);
   }
 
   @AfterEach
@@ -81,9 +78,9 @@ class PublishedKeyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"LEVEL_4", "LEVEL_5"})
-  void repairsDeclaredReferenceThatTheFileComputesAgain(FeatureLevel level) {
-    setLevel(level);
+  @ValueSource(booleans = {true, false})
+  void repairsDeclaredReferenceThatTheFileComputesAgain(boolean isLegacy) {
+    fleet.setLegacyRecipes(isLegacy);
     assertCorrected(
         Text.format(TECHNICIAN_SQL, GROUP_SQL, "REFERENCES technician", RECOMPUTATION_SQL),
         REASSIGNMENT_SQL,
@@ -156,16 +153,16 @@ class PublishedKeyTest {
       quoteCharacter = '~',
       textBlock =
           """
-      LEVEL_4 # job JOIN customer ON customer.id = customer_id
-      LEVEL_4 # customer, job WHERE customer.id = job.customer_id
-      LEVEL_5 # customer c JOIN job ON (job.customer_id = c.id AND c.id > 0)
-      LEVEL_5 # job LEFT JOIN customer ON name = buyer
-      LEVEL_5 # customer LEFT JOIN job ON 1 WHERE customer_id IS customer.id
-      LEVEL_5 # (SELECT id AS customer_id, name FROM customer) JOIN job USING (customer_id)
-      LEVEL_5 # (SELECT id AS customer_id, name FROM customer) NATURAL JOIN job
+      true # job JOIN customer ON customer.id = customer_id
+      true # customer, job WHERE customer.id = job.customer_id
+      false # customer c JOIN job ON (job.customer_id = c.id AND c.id > 0)
+      false # job LEFT JOIN customer ON name = buyer
+      false # customer LEFT JOIN job ON 1 WHERE customer_id IS customer.id
+      false # (SELECT id AS customer_id, name FROM customer) JOIN job USING (customer_id)
+      false # (SELECT id AS customer_id, name FROM customer) NATURAL JOIN job
       """)
-  void joinedRowKeepsKeyAndRandomValue(FeatureLevel level, String from) {
-    setLevel(level);
+  void joinedRowKeepsKeyAndRandomValue(boolean isLegacy, String from) {
+    fleet.setLegacyRecipes(isLegacy);
     assertCorrected(
         "CREATE TABLE invoice(id INTEGER PRIMARY KEY, job_id, recipient, token); INSERT INTO invoice(job_id, recipient, token) SELECT job.id, name, random() FROM "
             + from,
@@ -180,14 +177,14 @@ class PublishedKeyTest {
       quoteCharacter = '~',
       textBlock =
           """
-      LEVEL_4 # SELECT worker FROM job GROUP BY worker COLLATE NOCASE # upper(worker)
-      LEVEL_5 # SELECT worker FROM job GROUP BY 1 COLLATE NOCASE # upper(worker)
-      LEVEL_5 # SELECT name FROM (SELECT worker AS name FROM job GROUP BY name COLLATE NOCASE) # upper(worker)
-      LEVEL_5 # SELECT DISTINCT lower(worker) COLLATE RTRIM FROM job # worker || ' '
-      LEVEL_5 # SELECT DISTINCT iif(length(worker) = 4, 1, 1.0) * unicode(worker) FROM job # worker || 'x'
+      true # SELECT worker FROM job GROUP BY worker COLLATE NOCASE # upper(worker)
+      false # SELECT worker FROM job GROUP BY 1 COLLATE NOCASE # upper(worker)
+      false # SELECT name FROM (SELECT worker AS name FROM job GROUP BY name COLLATE NOCASE) # upper(worker)
+      false # SELECT DISTINCT lower(worker) COLLATE RTRIM FROM job # worker || ' '
+      false # SELECT DISTINCT iif(length(worker) = 4, 1, 1.0) * unicode(worker) FROM job # worker || 'x'
       """)
-  void groupKeepsKeyUnderAnotherSpelling(FeatureLevel level, String select, String spelling) {
-    setLevel(level);
+  void groupKeepsKeyUnderAnotherSpelling(boolean isLegacy, String select, String spelling) {
+    fleet.setLegacyRecipes(isLegacy);
     fleet.publishMigration(
         "CREATE TABLE technician(id INTEGER PRIMARY KEY, name); INSERT INTO technician(name) "
             + select);
@@ -331,10 +328,6 @@ class PublishedKeyTest {
         "INSERT INTO tag VALUES ('z', 'third'); REPLACE INTO tag VALUES ('m', 'fourth'); INSERT INTO tag VALUES ('a', 'fifth')",
         query,
         stableQuery);
-  }
-
-  private void setLevel(FeatureLevel level) {
-    FeatureLevelStore.writeLevel(fleet.getHeadquarters().getDatabase(), level);
   }
 
   private void assertCorrected(String sql, String lateSql, String query, String stableQuery) {

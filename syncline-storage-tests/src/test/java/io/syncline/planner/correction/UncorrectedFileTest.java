@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.schema.SchemaRefusedException;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.storage.merge.WriterMode;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,22 +64,5 @@ class UncorrectedFileTest {
   void publishesOtherKeyUpdates(String sql) {
     fleet.publishMigration(sql);
     assertThat(fleet.getHeadquarters().getSchema().getVersion()).isEqualTo(2);
-  }
-
-  @Test
-  void refusesResidualStatementBelowLevel4WithoutPragma() {
-    String sql = "UPDATE job SET price = (SELECT count(*) FROM part)";
-    fleet
-        .getHeadquarters()
-        .getDatabase()
-        .execute("DELETE FROM _syncline_meta WHERE name = 'feature_level'");
-    assertThat(FeatureLevelStore.readLevel(fleet.getHeadquarters().getDatabase()))
-        .isEqualTo(FeatureLevel.LEVEL_3);
-    assertThatThrownBy(() -> fleet.publishMigration(sql))
-        .hasMessageContaining("need feature level 4");
-    fleet.publishMigration("PRAGMA syncline_corrections = OFF;" + sql);
-    fleet.publishMigration("UPDATE job SET price = price * 100");
-    fleet.syncAll();
-    fleet.assertRows("SELECT price FROM job", "200", "200");
   }
 }

@@ -115,9 +115,13 @@ class VersionVectorTest {
             .isLessThanOrEqualTo(2 * (PartitionVector.MAX_CLOSED_STREAM_COUNT + DEPOT_COUNT));
       }
 
-      AppliedVectorStore.UPGRADE.downgradeSnapshot(database);
-      assertThat(database.queryLong("SELECT count(*) FROM _syncline_vector"))
-          .isEqualTo(expectedApplied.size());
+      database.executeScript(
+          """
+          DROP TABLE _syncline_vector; DROP TABLE _syncline_checkpoint;
+          CREATE TABLE _syncline_vector(stream_id INTEGER PRIMARY KEY, end_offset INTEGER NOT NULL)""");
+      expectedApplied.forEach(
+          (streamId, offset) ->
+              database.execute("INSERT INTO _syncline_vector VALUES (?, ?)", streamId, offset));
       AppliedVectorStore.UPGRADE.upgradeDatabase(database);
       assertThat(new TreeMap<>(store.readVector())).isEqualTo(new TreeMap<>(expectedApplied));
     }

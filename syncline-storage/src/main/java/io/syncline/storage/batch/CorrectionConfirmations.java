@@ -4,10 +4,8 @@ import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.MissedWriteNotice;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
 import java.util.Map;
@@ -95,13 +93,10 @@ public final class CorrectionConfirmations {
         noticeClock);
   }
 
-  /**
-   * Call after {@code released}, which {@code carrier} releases, has been held. A depot of an
-   * earlier release can deliver {@code carrier} before the site knows the feature level.
-   */
+  /** Call after {@code released}, which {@code carrier} releases, has been held. */
   void recordRelease(Batch released, Batch carrier) {
     int siteId = released.header().siteId();
-    if (isRecorded(siteId) || (isCorrection(siteId) && carrier.header().needsLevel5())) {
+    if (isCorrection(siteId)) {
       database.execute(
           "INSERT OR IGNORE INTO _syncline_correction VALUES (?, ?)",
           released.hash(),
@@ -111,7 +106,7 @@ public final class CorrectionConfirmations {
 
   /** Call for each applied batch, before it leaves the quarantine. */
   void recordApplied(Batch batch) {
-    if (isRecorded(batch.header().siteId())) {
+    if (isCorrection(batch.header().siteId())) {
       long carrierClock = getCarrierClock(batch);
       batch.readSectionSizes().stream()
           .map(section -> section.tableId())
@@ -125,14 +120,9 @@ public final class CorrectionConfirmations {
 
   /** Call for each batch that leaves the quarantine. */
   void removeBatch(int siteId, Hash hash) {
-    if (isRecorded(siteId)) {
+    if (isCorrection(siteId)) {
       database.execute("DELETE FROM _syncline_correction WHERE hash = ?", hash);
     }
-  }
-
-  boolean isRecorded(int siteId) {
-    return isCorrection(siteId)
-        && FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_5);
   }
 
   /** Returns the clock of the envelope of the held {@code correction}, or 0 if it is unknown. */

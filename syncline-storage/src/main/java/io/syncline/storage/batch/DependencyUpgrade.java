@@ -13,9 +13,4 @@ public final class DependencyUpgrade implements UpgradeStep {
         CREATE TABLE IF NOT EXISTS _syncline_carrier(hash BLOB PRIMARY KEY, carrier_hash BLOB NOT NULL) WITHOUT ROWID;
         CREATE INDEX IF NOT EXISTS _syncline_held_site ON _syncline_held(site_id, max_clock)""");
   }
-
-  @Override
-  public void downgradeSnapshot(Database snapshot) {
-    snapshot.executeScript("DROP INDEX IF EXISTS _syncline_held_site");
-  }
 }

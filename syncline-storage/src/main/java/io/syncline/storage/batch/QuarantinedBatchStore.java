@@ -8,11 +8,9 @@ import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.row.GarbageCollectionHorizon;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.PartitionStore;
 import java.util.HashMap;
@@ -205,9 +203,7 @@ public final class QuarantinedBatchStore {
         isBlocked,
         computeMinClock(batch));
     new Metadata(database).addToCounter("held_edit_count", header.editCount());
-    if (batch.isEnvelope()
-        && (header.needsLevel5()
-            || FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_4))) {
+    if (batch.isEnvelope()) {
       holdReleasedBatch(batch);
     }
     if (CorrectionConfirmations.isConfirmation(batch)) {

@@ -9,9 +9,7 @@ import io.syncline.core.codec.Hash;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -193,11 +191,7 @@ public final class SealedBatches {
    * it with its final header.
    */
   Batch appendCarrier(Batch carrier, Catalog catalog, int partitionId, long nowMillis) {
-    // Release 0.4.0 would apply a confirmation or a correction without recording it.
-    Batch marked =
-        FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_5)
-            ? carrier.withHeader(carrier.header().withLevel5Prefix())
-            : carrier;
+    Batch marked = carrier.withHeader(carrier.header().withLevel5Prefix());
     Batch linked =
         catalog.isPartitioned()
             ? createLinker(carrier.header().siteId()).linkBatch(marked, partitionId, getHeadLink())

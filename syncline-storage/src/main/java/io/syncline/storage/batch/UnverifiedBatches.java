@@ -198,7 +198,7 @@ public final class UnverifiedBatches {
     long appliedClock = applied.getMaxClock(siteId);
     long schemaHash = migration.getHash().high();
     if (appliedClock <= head.maxClock()
-        || !new CorrectionConfirmations(database).isRecorded(envelope.batch().header().siteId())) {
+        || !CorrectionConfirmations.isCorrection(envelope.batch().header().siteId())) {
       return envelope.encode(siteId, head, migration.getVersion(), schemaHash);
     }
     Batch carrier =

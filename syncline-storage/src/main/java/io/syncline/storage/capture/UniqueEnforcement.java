@@ -154,13 +154,6 @@ public final class UniqueEnforcement {
     return List.copyOf(successorsByTableId.values());
   }
 
-  /** Drops all enforcing indexes. Installing capture builds them again. */
-  public static void dropIndexes(Database database) {
-    EnforcingIndex.readDefinitions(database)
-        .keySet()
-        .forEach(name -> database.executeScript(formatDrop(name)));
-  }
-
   /** Makes exactly the indexes of {@code catalog} exist, exempts their duplicates, and enforces. */
   public void activateIndexes(Catalog catalog) {
     List<EnforcingIndex> indexes = loadIndexes(database, catalog.getLiveTables());

@@ -10,11 +10,9 @@ import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.sqlite.Metadata;
-import io.syncline.storage.sqlite.UpgradeStep;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -31,19 +29,6 @@ public final class CollectionCuts {
   private static final String MIN_APPLIED_CLOCK = "min_applied_clock";
   private static final String MIN_APPLIED_VERSION = "min_applied_version";
   private static final String GENERATION = "collection_generation";
-
-  /** Release 0.3.0 needs every stream in a stored cut. */
-  public static final UpgradeStep UPGRADE =
-      new UpgradeStep() {
-        @Override
-        public void upgradeDatabase(Database database) {}
-
-        @Override
-        public void downgradeSnapshot(Database snapshot) {
-          CollectionCuts cuts = new CollectionCuts(snapshot);
-          cuts.storeCheckpoints(cuts.readCheckpoints(), cut -> cut);
-        }
-      };
 
   private final Database database;
   private final Metadata metadata;
@@ -220,15 +205,10 @@ public final class CollectionCuts {
 
   private void storeCheckpoints(List<Checkpoint> checkpoints) {
     VersionVector applied = readAppliedVector();
-    storeCheckpoints(checkpoints, cut -> omitClosedStreams(cut, applied));
-  }
-
-  private void storeCheckpoints(
-      List<Checkpoint> checkpoints, UnaryOperator<VersionVector> streamSelector) {
     ByteWriter writer = new ByteWriter();
     for (Checkpoint checkpoint : checkpoints) {
       HistoryCodec.writeHorizon(checkpoint.horizon, writer);
-      HistoryCodec.writeVector(streamSelector.apply(checkpoint.cut), writer);
+      HistoryCodec.writeVector(omitClosedStreams(checkpoint.cut, applied), writer);
     }
     metadata.setValue(CHECKPOINTS, writer.toByteArray());
     storeMinApplied(GarbageCollectionHorizon.MAXIMUM);

@@ -34,8 +34,7 @@ import java.util.Map;
  *
  * <p>Layout, in varints: the number of authors, and each one's id and clock; then per row the
  * varint {@code tableId << 1 | isStored} and the sized key. A last entry with the header 0 has, in
- * place of a key, the bit set of the rows that need no transform. Release 0.3.0 ignores it as a row
- * of an unknown table.
+ * place of a key, the bit set of the rows that need no transform.
  */
 public final class HistoryQuery {
   static final int MAX_ROW_COUNT = 10_000;

@@ -41,7 +41,6 @@ public final class LostWritePage {
   private final ByteReader reader;
   private final long missingMillis;
   private final byte[] nextPageToken;
-  private boolean readsDroppedColumns = true;
 
   /**
    * What a search has found of one row.
@@ -118,11 +117,6 @@ public final class LostWritePage {
         key, insertClock == 0 ? null : new Timestamp(insertClock, siteId), null, cells);
   }
 
-  /** For the page of a depot before release 0.5.0, which lacks {@link DroppedColumnDeletes}. */
-  public void ignoreDroppedColumns() {
-    readsDroppedColumns = false;
-  }
-
   /** Returns the time of the period's last batch that the depot's log lacks, or 0 if it has all. */
   public long getMissingMillis() {
     return missingMillis;
@@ -151,10 +145,7 @@ public final class LostWritePage {
       List<RowState> states = new ArrayList<>();
       for (int count = rows.readInt("stateCount"); count > 0; count--) {
         ByteReader record = new ByteReader(rows.readSizedBytes());
-        states.add(
-            readsDroppedColumns
-                ? RowClockCodec.readRecordWithDroppedCells(table, row.key(), record)
-                : RowClockCodec.readRecord(table, row.key(), record));
+        states.add(RowClockCodec.readRecordWithDroppedCells(table, row.key(), record));
       }
       if (!table.isDropped() && !states.isEmpty()) {
         rowsByTableId.computeIfAbsent(table.getId(), id -> new ArrayList<>()).add(states);

@@ -79,7 +79,7 @@ public final class ReplacedTimeAnnotator implements BatchBuilder.RowAnnotator {
     clocks = new RowClocks(database);
   }
 
-  /** Gives each UPDATE its {@link SeenInsert#deleteTime}, which needs feature level 5. */
+  /** Gives each UPDATE its {@link SeenInsert#deleteTime}. */
   public void enableSeenDeletes() {
     recordsSeenDeletes = true;
   }

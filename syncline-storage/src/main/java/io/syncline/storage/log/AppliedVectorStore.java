@@ -13,27 +13,12 @@ import java.util.List;
 public final class AppliedVectorStore {
   /** Adds the partition and the checkpoints. */
   public static final UpgradeStep UPGRADE =
-      new UpgradeStep() {
-        @Override
-        public void upgradeDatabase(Database database) {
-          AppliedVectorStore store = new AppliedVectorStore(database);
-          VersionVector vector = store.readVector();
-          database.executeScript("DROP TABLE _syncline_vector");
-          store.createTables();
-          store.advanceVector(vector.listHeads());
-        }
-
-        @Override
-        public void downgradeSnapshot(Database snapshot) {
-          VersionVector vector = new AppliedVectorStore(snapshot).readVector();
-          snapshot.executeScript(
-              """
-              DROP TABLE _syncline_vector; DROP TABLE _syncline_checkpoint;
-              CREATE TABLE _syncline_vector(stream_id INTEGER PRIMARY KEY, end_offset INTEGER NOT NULL)""");
-          vector.forEach(
-              (streamId, offset) ->
-                  snapshot.execute("INSERT INTO _syncline_vector VALUES (?, ?)", streamId, offset));
-        }
+      database -> {
+        AppliedVectorStore store = new AppliedVectorStore(database);
+        VersionVector vector = store.readVector();
+        database.executeScript("DROP TABLE _syncline_vector");
+        store.createTables();
+        store.advanceVector(vector.listHeads());
       };
 
   private final Database database;

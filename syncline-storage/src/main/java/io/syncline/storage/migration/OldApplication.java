@@ -4,7 +4,6 @@ import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.capture.DisplacedRowRecord;
 import io.syncline.storage.capture.OutboxSql;
@@ -15,7 +14,6 @@ import io.syncline.storage.outbox.OutboxEditor;
 import io.syncline.storage.outbox.ResetColumns;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.ShadowedRows;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
 import java.util.function.Function;
@@ -26,8 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The schema version for which a pinned site's application was built. Compatible migrations can add
  * columns that it does not know, and its {@code INSERT OR REPLACE} resets these to their defaults.
- * This class gives the previous values to the row and to that INSERT, before it is sealed. From
- * feature level 5 on, the edit of a REPLACE that keeps its key omits those columns.
+ * This class gives the previous values to the row and to that INSERT, before it is sealed. The edit
+ * of a REPLACE that keeps its key omits those columns.
  */
 public final class OldApplication {
   private static final Logger LOGGER = LoggerFactory.getLogger(OldApplication.class);
@@ -121,9 +119,7 @@ public final class OldApplication {
             database.runInTransaction(
                 () -> {
                   ResetColumns resets = readResets(catalog);
-                  boolean hasOmission =
-                      FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_5)
-                          && resets.omitColumns(this::findShadowedClock);
+                  boolean hasOmission = resets.omitColumns(this::findShadowedClock);
                   List<Runnable> restorations = resets.listRestorations();
                   if (!restorations.isEmpty()) {
                     updateRows(catalog, restorations);

@@ -53,13 +53,9 @@ final class ClockSamples {
     this.clock = clock;
   }
 
-  static void createVersion3EventTable(Database database) {
+  static void createTables(Database database) {
     database.executeScript(CREATE_EVENT_TABLE_SQL);
     ProvisionalRefusals.extendTable(database);
-  }
-
-  static void createTables(Database database) {
-    createVersion3EventTable(database);
     database.executeScript(
         """
         CREATE TABLE _syncline_clock_refusal(

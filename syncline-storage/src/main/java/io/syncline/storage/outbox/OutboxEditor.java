@@ -1,9 +1,6 @@
 package io.syncline.storage.outbox;
 
-import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowKey;
-import io.syncline.core.row.RowState;
-import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.KeyFormat;
@@ -152,17 +149,6 @@ public final class OutboxEditor {
             "INSERT INTO %s(sequence, operation) VALUES (coalesce(%s, 1) - 1, ?1), (%s + 1, ?1)",
             OutboxSql.TABLE, OutboxSql.FIRST_SEQUENCE, OutboxSql.LAST_SEQUENCE),
         OutboxRecordKind.CONTINUATION.code);
-  }
-
-  /** Appends an UPDATE of those values of {@code write} that have one of {@code columnIds}. */
-  public void appendUpdate(Write write, List<Integer> columnIds) {
-    List<Cell> cells =
-        columnIds.stream()
-            .sorted()
-            .map(id -> new Cell(id, Timestamp.ZERO, write.values().get(id)))
-            .toList();
-    new EditAppender(database, write.wallMillis())
-        .appendEdit(write.table(), RowState.ofUpdate(write.key(), cells));
   }
 
   /**

@@ -125,7 +125,7 @@ public final class ResetColumns {
 
   /**
    * Marks each REPLACE of a row by itself, so that its edit omits the unknown columns and cannot
-   * win over a concurrent write of them. It needs feature level 5. Returns whether it marked one.
+   * win over a concurrent write of them. Returns whether it marked one.
    *
    * @param shadowedClocks returns the clock of a row that a merge met with unsealed edits, or null
    */

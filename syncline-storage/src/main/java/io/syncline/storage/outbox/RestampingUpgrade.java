@@ -28,19 +28,4 @@ public final class RestampingUpgrade implements UpgradeStep {
           "ALTER TABLE " + tableName + " ADD " + columnName + " INTEGER" + constraints);
     }
   }
-
-  /** The receiver of a snapshot does not use the sender's restampings or clock events. */
-  @Override
-  public void downgradeSnapshot(Database snapshot) {
-    snapshot.executeScript(
-        """
-        DROP TABLE _syncline_restamping;
-        DROP VIEW IF EXISTS syncline_restamping;
-        CREATE VIEW syncline_restamping AS SELECT
-          datetime(seal_millis / 1000, 'unixepoch') AS seal_time, edit_count, error_millis
-        FROM _syncline_restamping""");
-    RestampLog.createVersion3Table(snapshot);
-    snapshot.executeScript("DROP TABLE _syncline_clock_event; DROP TABLE " + OutboxBackup.TABLE);
-    ClockSamples.createVersion3EventTable(snapshot);
-  }
 }

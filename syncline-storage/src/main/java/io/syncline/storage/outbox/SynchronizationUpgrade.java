@@ -9,12 +9,4 @@ public final class SynchronizationUpgrade implements UpgradeStep {
   public void upgradeDatabase(Database database) {
     RestampingUpgrade.addMissingColumn(database, "_syncline_clock_event", "is_synchronized", "");
   }
-
-  /** The receiver of a snapshot does not use the sender's clock events. */
-  @Override
-  public void downgradeSnapshot(Database snapshot) {
-    snapshot.executeScript("DROP TABLE _syncline_clock_event");
-    ClockSamples.createVersion3EventTable(snapshot);
-    new RestampingUpgrade().upgradeDatabase(snapshot);
-  }
 }

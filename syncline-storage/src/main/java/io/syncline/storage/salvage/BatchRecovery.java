@@ -10,7 +10,6 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.value.Value;
 import io.syncline.storage.batch.BodySpool;
 import io.syncline.storage.batch.GroupBuilder;
@@ -20,7 +19,6 @@ import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowValues;
 import io.syncline.storage.row.TableRows;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -53,21 +51,17 @@ final class BatchRecovery {
         || catalog.getLiveTables().stream().anyMatch(table -> copy.isAnyDamaged(table.getName()))) {
       throw new SynclineException("the tables can lack a part of a transaction");
     }
-    boolean isLevel5 =
-        FeatureLevelStore.readLevel(copy.getDatabase()).isAtLeast(FeatureLevel.LEVEL_5);
     GroupBuilder builder =
         new GroupBuilder(
             catalog,
             catalog.getVersion(),
             spool,
-            (batchBuilder, partitionId) -> batchBuilder.setNeedsLevel5(isLevel5));
+            (batchBuilder, partitionId) -> batchBuilder.setNeedsLevel5(true));
     for (Table table : catalog.getLiveTables()) {
       try (TableRows rows = new TableRows(copy.getDatabase(), table)) {
         new RowClocks(copy.getDatabase())
             .forEachClockOfAuthor(
-                table,
-                schema.getSiteId(),
-                clock -> addEdits(table, rows, clock, builder, isLevel5));
+                table, schema.getSiteId(), clock -> addEdits(table, rows, clock, builder));
       }
     }
     List<Batch> batches =
@@ -77,8 +71,7 @@ final class BatchRecovery {
     return batches;
   }
 
-  private void addEdits(
-      Table table, TableRows rows, RowState clock, GroupBuilder builder, boolean isLevel5) {
+  private void addEdits(Table table, TableRows rows, RowState clock, GroupBuilder builder) {
     Timestamp deleteTime = clock.deleteTime();
     if (deleteTime != null && isSelected(deleteTime)) {
       builder.addEdit(table.getId(), RowState.ofDelete(clock.key(), deleteTime));
@@ -99,8 +92,7 @@ final class BatchRecovery {
       // An INSERT has each column that it wrote, also one that another site has overwritten.
       Cell stored = row.findCell(column.id());
       boolean isOmitted =
-          isLevel5
-              && table.canInsertOmit(column)
+          table.canInsertOmit(column)
               && (stored == null
                   || insertTime.filter(time -> time.isAfter(stored.timestamp())).isPresent());
       row.cells().stream()

@@ -11,7 +11,6 @@ import io.syncline.core.row.Cell;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AnnouncedCuts;
 import io.syncline.storage.batch.AppliedBatches;
@@ -28,7 +27,6 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.ReadPosition;
 import io.syncline.storage.outbox.UnsealedEdit;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,7 +70,6 @@ public final class EncodedEdits implements AutoCloseable {
   private final ReadPosition position;
   private final ChainHead predecessor;
   private final long forkClock;
-  private final boolean hasSegments;
   private boolean continuesSegment;
   private SegmentLink headLink;
   private ChainHead head;
@@ -96,7 +93,6 @@ public final class EncodedEdits implements AutoCloseable {
     predecessor = new SealedBatches(source.database()).getChainHead();
     head = predecessor;
     forkClock = new AppliedBatches(source.database()).findForkClock(source.siteId());
-    hasSegments = supportsSegments(source.database());
     headLink = new SealedBatches(source.database()).getHeadLink();
   }
 
@@ -123,15 +119,6 @@ public final class EncodedEdits implements AutoCloseable {
     return position;
   }
 
-  /** Returns whether the batches lack the segment links that {@code database} now supports. */
-  boolean lacksSegments(Database database) {
-    return !hasSegments && supportsSegments(database);
-  }
-
-  private static boolean supportsSegments(Database database) {
-    return FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_4);
-  }
-
   /** Returns the chain head that the first batch follows. */
   ChainHead getPredecessor() {
     return predecessor;
@@ -156,11 +143,7 @@ public final class EncodedEdits implements AutoCloseable {
   public void encodeEdits(Source source, long maxSequence, BooleanSupplier isCancelled) {
     Catalog catalog = source.schema().getCatalog();
     ReplacedTimeAnnotator annotator = new ReplacedTimeAnnotator(source.database());
-    boolean isLevel5 =
-        FeatureLevelStore.readLevel(source.database()).isAtLeast(FeatureLevel.LEVEL_5);
-    if (isLevel5) {
-      annotator.enableSeenDeletes();
-    }
+    annotator.enableSeenDeletes();
     if (catalog.isPartitioned()) {
       linker = new SealedBatches(source.database()).createLinker(source.siteId());
     }
@@ -193,7 +176,7 @@ public final class EncodedEdits implements AutoCloseable {
                   (batchBuilder, partitionId) -> {
                     batchBuilder.setAnnotator(annotator);
                     batchBuilder.enableFoldedTimes();
-                    batchBuilder.setNeedsLevel5(isLevel5);
+                    batchBuilder.setNeedsLevel5(true);
                     batchBuilder.writeCutOffsets(takeCutOffsets(source, partitionId));
                   });
         }
@@ -207,7 +190,7 @@ public final class EncodedEdits implements AutoCloseable {
             annotator.recordEdit(edit);
             builder.addEdit(
                 edit.tableId(),
-                isLevel5 && index + 1 < edits.size()
+                index + 1 < edits.size()
                     ? markMove(table, edit, edits.get(index + 1))
                     : edit.change());
           } else {
@@ -272,17 +255,15 @@ public final class EncodedEdits implements AutoCloseable {
   private Map<Long, Long> takeCutOffsets(Source source, int partitionId) {
     if (cutOffsetsByPartitionId == null) {
       Map<Integer, Map<Long, Long>> offsets = new HashMap<>();
-      if (hasSegments) {
-        VersionVector cut = new CollectionCuts(source.database()).readCut();
-        new AnnouncedCuts(source.database())
-            .selectUnannouncedOffsets(source.siteId(), cut.getOffsets())
-            .forEach(
-                (streamId, offset) ->
-                    offsets
-                        .computeIfAbsent(
-                            cut.getHead(streamId).partitionId(), unused -> new TreeMap<>())
-                        .put(streamId, offset));
-      }
+      VersionVector cut = new CollectionCuts(source.database()).readCut();
+      new AnnouncedCuts(source.database())
+          .selectUnannouncedOffsets(source.siteId(), cut.getOffsets())
+          .forEach(
+              (streamId, offset) ->
+                  offsets
+                      .computeIfAbsent(
+                          cut.getHead(streamId).partitionId(), unused -> new TreeMap<>())
+                      .put(streamId, offset));
       cutOffsetsByPartitionId = offsets;
     }
     return Objects.requireNonNullElse(cutOffsetsByPartitionId.remove(partitionId), Map.of());
@@ -302,10 +283,8 @@ public final class EncodedEdits implements AutoCloseable {
   }
 
   private Batch appendBatch(BatchBuilder finished, ByteSource body, Source source) {
-    if (hasSegments) {
-      finished.setSegmentLink(
-          continuesSegment ? new SegmentLink(headLink.predecessorSegmentId(), false) : headLink);
-    }
+    finished.setSegmentLink(
+        continuesSegment ? new SegmentLink(headLink.predecessorSegmentId(), false) : headLink);
     long schemaHash = source.schema().getSchemaHash(finished.getSchemaVersion());
     Batch batch =
         finished.buildBatch(

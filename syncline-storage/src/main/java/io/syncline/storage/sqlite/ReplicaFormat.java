@@ -8,24 +8,10 @@ import io.syncline.pages.sqlite.Database;
 public final class ReplicaFormat {
   public static final int VERSION = 5;
 
-  /** The revision of version 3 that release 0.3.0 writes. */
-  private static final int VERSION_3_REVISION = 5;
-
   private ReplicaFormat() {}
 
   public static void recordFormat(Database database) {
     new Metadata(database).setValue("format_version", VERSION);
-  }
-
-  /** Marks a snapshot as one of release 0.4.0. */
-  public static void recordVersion4(Database database) {
-    new Metadata(database).setValue("format_version", 4);
-  }
-
-  /** Marks a snapshot as one of release 0.3.0. */
-  public static void recordVersion3(Database database) {
-    new Metadata(database).setValue("format_version", 3);
-    new Metadata(database).setValue("format_revision", VERSION_3_REVISION);
   }
 
   public static boolean isCurrent(Database database) {

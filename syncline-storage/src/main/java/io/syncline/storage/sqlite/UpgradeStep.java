@@ -7,13 +7,7 @@ public interface UpgradeStep {
   /**
    * Converts a replica or snapshot in the caller's transaction, before its views and capture
    * triggers are created again. Must be idempotent, because a snapshot of the earlier version can
-   * already have the objects that {@link #downgradeSnapshot} keeps.
+   * already have the objects of the later one.
    */
   void upgradeDatabase(Database database);
-
-  /**
-   * Removes from {@code snapshot} whatever the release of the earlier version cannot load or run
-   * on, such as a new column or index of an existing table. That release ignores a new table.
-   */
-  default void downgradeSnapshot(Database snapshot) {}
 }

@@ -10,7 +10,6 @@ import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.SealedBatches;
@@ -20,7 +19,6 @@ import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.row.RowValues;
 import io.syncline.storage.row.UnsealedRows;
-import io.syncline.storage.sqlite.FeatureLevelStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -80,9 +78,7 @@ public final class ConvertedInserts {
             siteId);
     ByteWriter body = new ByteWriter();
     BatchBuilder builder = new BatchBuilder(catalog, catalog.getVersion(), body::writeBytes);
-    if (FeatureLevelStore.readLevel(database).isAtLeast(FeatureLevel.LEVEL_4)) {
-      builder.setSegmentLink(sealed.getHeadLink());
-    }
+    builder.setSegmentLink(sealed.getHeadLink());
     for (Move move : moves) {
       builder.addEdit(move.oldRow.table().getId(), createDelete(move.oldRow));
       builder.addEdit(move.newRow.table().getId(), createInsert(move.newRow, time));

@@ -43,7 +43,7 @@ final class OlderDrivers {
                 processId != ProcessHandle.current().pid()
                     && hasClockThread(processId)
                     && hasOpenFile(processId, databaseFile)
-                    && canMonitorFile(processId, databaseFile));
+                    && isMonitoringFile(processId, databaseFile));
   }
 
   private static boolean hasOpenFile(long processId, Path file) {
@@ -53,11 +53,10 @@ final class OlderDrivers {
   }
 
   /**
-   * From release 0.3.0, the driver keeps the fdinfo file of a descriptor open for each of its
-   * sites. A process that has such files, but none for {@code file}, is only a plain client of
-   * that.
+   * The driver keeps the fdinfo file of a descriptor open for each of its sites. A process without
+   * such a file for {@code file} is only a plain client of that.
    */
-  private static boolean canMonitorFile(long processId, Path file) {
+  private static boolean isMonitoringFile(long processId, Path file) {
     File directory = new File("/proc/" + processId + "/fd");
     List<File> monitoredDescriptors =
         Stream.ofNullable(directory.listFiles())
@@ -65,12 +64,10 @@ final class OlderDrivers {
             .flatMap(descriptor -> findMonitoredName(descriptor).stream())
             .map(name -> new File(directory, name))
             .toList();
-    return monitoredDescriptors.isEmpty()
-        || monitoredDescriptors.stream()
-            .anyMatch(
-                descriptor ->
-                    refersToFile(descriptor, file)
-                        || refersToFile(descriptor, Path.of(file + "-shm")));
+    return monitoredDescriptors.stream()
+        .anyMatch(
+            descriptor ->
+                refersToFile(descriptor, file) || refersToFile(descriptor, Path.of(file + "-shm")));
   }
 
   /** Returns the name of the descriptor whose fdinfo file is open as {@code descriptor}. */

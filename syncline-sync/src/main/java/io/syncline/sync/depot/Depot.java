@@ -2,7 +2,6 @@ package io.syncline.sync.depot;
 
 import io.syncline.core.SynclineException;
 import io.syncline.core.partition.Subscription;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Release;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
@@ -271,10 +270,8 @@ final class Depot implements Gossip.Host, LogService.Listener {
     statsPublisher.requestRun();
   }
 
-  /** An earlier release would store the round as a complete one, so it needs feature level 5. */
   void recordInterruptedRound(int siteId, long durationMillis) {
-    if (isRunning
-        && services.getControl().getView().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_5)) {
+    if (isRunning) {
       runInBackground(gossip.publishInterruptedRound(siteId, durationMillis));
     }
   }

@@ -1,6 +1,5 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamIds;
@@ -384,10 +383,7 @@ final class Gossip implements NeighborDialer.Network {
     dateSiteRecord(siteId, item);
     if (item.hasStatus() && siteId == services.getSiteId()) {
       VersionVector heads = services.getLog().getHeads();
-      CompactVector ownHeads =
-          services.getControl().getView().getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)
-              ? VectorCodec.encodeCompact(heads, siteId)
-              : VectorCodec.encodeFull(heads.selectDepotStreams(siteId));
+      CompactVector ownHeads = VectorCodec.encodeCompact(heads, siteId);
       item.setOwnHeads(ownHeads.getExplicit()).setOwnCheckpoint(ownHeads.getCheckpoint());
       return publishOwnStatus(item.build());
     }

@@ -1,6 +1,5 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.RangeConflictException;
 import io.syncline.storage.log.VersionVector;
@@ -50,7 +49,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   private boolean isTrustedTimeAnnounced;
 
   /** The peer's site records hold clock evidence that this depot needs before it seals. */
-  private boolean awaitsSiteRecords;
+  private boolean awaitsSiteRecords = true;
 
   GossipSession(
       Link link,
@@ -64,7 +63,6 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
     this.peerHeads = peerHeads;
     this.isOutbound = isOutbound;
     catchUpTarget = peerHeads.createCopy();
-    awaitsSiteRecords = link.getPeerVersion().supportsLevel(FeatureLevel.LEVEL_4);
     rangeSender =
         new RangeSender(link, services, streamIds -> streamIds.forEach(followedStreamIds::remove));
     rangeReceiver = new RangeReceiver(link, services, null, this);
@@ -171,7 +169,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
 
   /** Lets the neighbor take trusted time that this depot has gained since the handshake. */
   void announceTrustedTime() {
-    if (!isTrustedTimeAnnounced && link.getPeerVersion().supportsLevel(FeatureLevel.LEVEL_4)) {
+    if (!isTrustedTimeAnnounced) {
       isTrustedTimeAnnounced = true;
       link.send(Message.newBuilder().setClockContinuity(ClockContinuity.STEADY));
     }

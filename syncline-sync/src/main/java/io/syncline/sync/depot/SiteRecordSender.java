@@ -1,6 +1,5 @@
 package io.syncline.sync.depot;
 
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.storage.log.SiteRecordStore;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.wire.Message;
@@ -88,9 +87,6 @@ final class SiteRecordSender {
   }
 
   private void addRecord(SiteRecords.Builder records, SiteRecord item, long changeId) {
-    if (item.hasRounds() && !link.getPeerVersion().supportsLevel(FeatureLevel.LEVEL_4)) {
-      return;
-    }
     if (item.hasRounds() && changeId <= initialChangeId) {
       deferredChangeId = changeId;
     } else {

@@ -1,7 +1,6 @@
 package io.syncline.sync.integrity;
 
 import com.google.protobuf.ByteString;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
@@ -66,9 +65,7 @@ final class ComparisonConnection implements Link.Listener {
             .thenApply(
                 agreement -> {
                   link.setListener(this);
-                  return link.getPeerVersion().supportsLevel(FeatureLevel.LEVEL_4)
-                      ? agreement.sentVector()
-                      : new VersionVector();
+                  return agreement.sentVector();
                 });
   }
 
@@ -85,11 +82,6 @@ final class ComparisonConnection implements Link.Listener {
   /** Returns the depot, once it has replied. */
   SiteIdentity getDepot() {
     return link.getPeer();
-  }
-
-  /** Returns whether the release of the depot has {@code level}, once the depot has replied. */
-  boolean supportsLevel(FeatureLevel level) {
-    return link.getPeerVersion().supportsLevel(level);
   }
 
   /**
@@ -162,11 +154,7 @@ final class ComparisonConnection implements Link.Listener {
   private void sendFrames(ComparisonRequest request) {
 
     ComparisonRequest sent =
-        request.toBuilder()
-            .setAcceptsFragments(true)
-            .setAwaitsMerge(awaitsMerge)
-            .setIsUrgent(isUrgent)
-            .build();
+        request.toBuilder().setAwaitsMerge(awaitsMerge).setIsUrgent(isUrgent).build();
     if (!ComparisonMessages.exceedsFrame(sent)) {
       sendFrame(sent);
     } else {

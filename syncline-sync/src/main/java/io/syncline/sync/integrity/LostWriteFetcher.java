@@ -3,7 +3,6 @@ package io.syncline.sync.integrity;
 import com.google.protobuf.ByteString;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.partition.Subscription;
-import io.syncline.core.util.FeatureLevel;
 import io.syncline.storage.Replica;
 import io.syncline.storage.conflict.LostWritePage;
 import io.syncline.storage.conflict.LostWriteSearch;
@@ -95,7 +94,7 @@ final class LostWriteFetcher {
   CompletableFuture<Boolean> fetchIfDue(Supplier<List<Address>> sources) {
     FleetView view = services.getControl().getView();
     ignoredCallCount = Math.max(0, ignoredCallCount - 1);
-    if (ignoredCallCount > 0 || !view.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_4)) {
+    if (ignoredCallCount > 0) {
       return CompletableFuture.completedFuture(false);
     }
 
@@ -161,9 +160,6 @@ final class LostWriteFetcher {
         .thenCompose(
             reply -> {
               LostWritePage page = new LostWritePage(reply.getHistory().toByteArray());
-              if (!source.supportsLevel(FeatureLevel.LEVEL_5)) {
-                page.ignoreDroppedColumns();
-              }
               return runTransaction(
                       replica -> {
                         BatchArrivals.storeArrivals(replica, reply.getArrivalsList());

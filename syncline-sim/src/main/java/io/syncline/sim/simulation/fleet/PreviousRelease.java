@@ -22,9 +22,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The classes of an installed release 0.3.0 or 0.4.0, which run beside this release's in one
- * simulation. The two share the libraries and the types of the network, and nothing else.
- * Thread-safe.
+ * The classes of an installed release 0.5.0, which run beside this release's in one simulation. The
+ * two share the libraries and the types of the network, and nothing else. Thread-safe.
  */
 public final class PreviousRelease extends URLClassLoader {
   private static final String PACKAGE_PREFIX = "io.syncline.";
@@ -35,11 +34,6 @@ public final class PreviousRelease extends URLClassLoader {
   /** Takes the directory that contains the release's {@code bin} and {@code lib}. */
   public PreviousRelease(Path homeDirectory) {
     super(listJars(homeDirectory.resolve("lib")), PreviousRelease.class.getClassLoader());
-  }
-
-  /** Returns whether the release is 0.3.0, which has no partitions and no module {@code pages}. */
-  public boolean isRelease3() {
-    return readConstant("core.util.Release", "NUMBER").equals("0.3.0");
   }
 
   /** Creates a newly joined fleet in {@code directory}, with the release's own simulator. */
@@ -85,7 +79,7 @@ public final class PreviousRelease extends URLClassLoader {
     Class<?>[] interfaces = {
       loadType("sync.runtime.Environment"),
       loadType("core.time.Clock"),
-      loadType((isRelease3() ? "storage" : "pages") + ".sqlite.CommitObserver")
+      loadType("pages.sqlite.CommitObserver")
     };
     return Proxy.newProxyInstance(
         this,
