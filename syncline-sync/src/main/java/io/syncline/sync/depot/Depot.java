@@ -10,6 +10,7 @@ import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.report.SyncProblem;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
+import io.syncline.sync.protocol.RangeCache;
 import io.syncline.sync.protocol.ReplicaDigests;
 import io.syncline.sync.protocol.StatusSchedule;
 import io.syncline.sync.protocol.StorageWorker;
@@ -82,6 +83,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   private final Map<Subscription, CompletableFuture<DigestReply>> digests = new HashMap<>();
   private @Nullable VersionVector replicatedVector;
   private CompactVector encodedReplicatedVector = CompactVector.getDefaultInstance();
+  private RangeCache rangeCache = new RangeCache();
   private boolean isRunning;
 
   Depot(
@@ -186,6 +188,10 @@ final class Depot implements Gossip.Host, LogService.Listener {
   /** Returns the live set, to which a session adds itself. */
   Set<ServerSession> getDevices() {
     return devices;
+  }
+
+  RangeCache getRangeCache() {
+    return rangeCache;
   }
 
   Gossip getGossip() {
@@ -329,6 +335,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
 
   @Override
   public void onRewind() {
+    rangeCache = new RangeCache();
     updateState(true);
   }
 

@@ -419,6 +419,7 @@ final class ServerSession implements Link.Listener {
     }
     if (report.getIsRoundEnd()) {
       isInRound = false;
+      rangeSender.shareReads(depot::getRangeCache);
       depot.getStatistics().recordRound(report.getStatus().getDurationMillis());
     } else if (isWatching && rangeSender.isDrained() && !partitions.isOutdated()) {
       completeMillis = depot.getGossip().computeCompleteMillis();

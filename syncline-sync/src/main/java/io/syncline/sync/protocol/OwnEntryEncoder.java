@@ -9,6 +9,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,13 +71,36 @@ final class OwnEntryEncoder {
     return entries;
   }
 
+  /**
+   * Returns the authors for which {@link #removeOwnData} would start a reference in {@code
+   * records}.
+   */
+  static Set<Integer> listReferableAuthors(List<Range> records) {
+    return records.stream()
+        .filter(stored -> !(stored.entries() instanceof PackedEntries))
+        .flatMap(stored -> stored.entries().stream())
+        .filter(Entry::isFirst)
+        .flatMap(entry -> Stream.ofNullable(findReferableHeader(entry)))
+        .map(BatchHeader::siteId)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns whether {@link #removeOwnData} can replace an entry of {@code range}. */
+  boolean canReferTo(RangeCache.EncodedRange range) {
+    return range.referableAuthorIds().contains(siteId)
+        || nextFragmentsByStream.containsKey(range.message().getStreamId());
+  }
+
   private @Nullable Position findBatchStart(Entry entry, long offset) {
-    BatchHeader header =
-        entry.isLast() && entry.getData().length < MIN_REFERENCED_BYTES
-            ? null
-            : entry.findBatchHeader();
+    BatchHeader header = findReferableHeader(entry);
     return header != null && header.siteId() == siteId
         ? new Position(offset, header.sequence(), 0)
         : null;
+  }
+
+  private static @Nullable BatchHeader findReferableHeader(Entry entry) {
+    return entry.isLast() && entry.getData().length < MIN_REFERENCED_BYTES
+        ? null
+        : entry.findBatchHeader();
   }
 }

@@ -3,9 +3,11 @@ package io.syncline.sync.protocol;
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.LogReader;
 import io.syncline.storage.log.PackedEntries;
 import io.syncline.storage.log.Range;
 import io.syncline.storage.log.StreamLog;
+import io.syncline.sync.protocol.RangeCache.EncodedRange;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.OwnEntry;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ public final class RangeSender {
   private final Listener listener;
   private IntSupplier rangeByteCount;
   private @Nullable OwnEntryEncoder ownEntries;
+  private @Nullable Supplier<RangeCache> sharedCache;
 
   /** The part ends with the range that makes this negative, unless it extends to a pause. */
   private long remainingEditCount = Long.MAX_VALUE;
@@ -76,6 +80,11 @@ public final class RangeSender {
   /** Sends references in place of the batches that the peer wrote. */
   public void omitOwnBatches() {
     ownEntries = new OwnEntryEncoder(link.getPeer().siteId());
+  }
+
+  /** Shares the reads with other senders from now on. The cache is requested for each step. */
+  public void shareReads(Supplier<RangeCache> cache) {
+    sharedCache = cache;
   }
 
   /** Ends the pause after a part. */
@@ -174,6 +183,7 @@ public final class RangeSender {
     final long minFinalEditCount;
 
     final boolean isOwnDue = firstPart == null;
+    final @Nullable RangeCache cache = sharedCache == null ? null : sharedCache.get();
 
     final List<CompressedRange.Builder> ranges = new ArrayList<>();
     final List<byte[]> frames = new ArrayList<>();
@@ -199,7 +209,14 @@ public final class RangeSender {
     }
 
     Step readRanges(StreamLog streamLog) {
-      order.sortIntervals(intervals, streamLog.getReader(), isOwnDue);
+      LogReader reader = streamLog.getReader();
+      order.sortIntervals(
+          intervals,
+          interval ->
+              cache == null
+                  ? reader.getArrivalIndex(interval)
+                  : cache.getArrivalIndex(reader, interval),
+          isOwnDue);
       intervals.forEach(interval -> readInterval(streamLog, interval));
       isPartEnd =
           !ranges.isEmpty()
@@ -227,32 +244,54 @@ public final class RangeSender {
       long offset = interval.startOffset();
       while (offset < interval.endOffset() && !isFull()) {
         order.invalidateStream(streamId);
-        List<Range> records =
-            streamLog.getReader().listRecords(interval.skipTo(offset), maxRangeByteCount);
-        if (records.isEmpty()) {
+        EncodedRange range = readRange(streamLog.getReader(), interval.skipTo(offset));
+        if (range == null) {
           unavailableLogStartOffsets.put(streamId, streamLog.getLogStartOffset(streamId));
           return;
         }
-        order.recordBytes(interval, records.stream().mapToLong(Range::countBytes).sum());
-        addRange(records);
-        offset = records.get(records.size() - 1).getEndOffset();
+        order.recordBytes(interval, range.byteCount());
+        byteCount += range.byteCount();
+        editCount += range.editCount();
+        ranges.add(range.message().toBuilder());
+        offset = range.endOffset();
       }
       sentOffsets.put(streamId, offset);
     }
 
-    private void addRange(List<Range> records) {
+    /** Returns null if the log lacks the start of {@code interval}. */
+    private @Nullable EncodedRange readRange(LogReader reader, Interval interval) {
+      RangeCache.Request request = new RangeCache.Request(interval, maxRangeByteCount);
+      EncodedRange cached = cache == null ? null : cache.findRange(request);
+      if (cached != null && (ownEntries == null || !ownEntries.canReferTo(cached))) {
+        return cached;
+      }
+      List<Range> records = reader.listRecords(interval, maxRangeByteCount);
+      if (records.isEmpty()) {
+        return null;
+      }
+      EncodedRange range = encodeRecords(records);
+      if (cache != null && range.message().getOwnEntriesCount() == 0) {
+        cache.addRange(request, range);
+      }
+      return range;
+    }
+
+    private EncodedRange encodeRecords(List<Range> records) {
       List<List<Entry>> parts = new ArrayList<>();
       List<OwnEntry> references = new ArrayList<>();
       for (Range stored : records) {
-        byteCount += stored.countBytes();
-        editCount += stored.countEdits();
         parts.add(
             ownEntries == null
                 ? stored.entries()
                 : ownEntries.removeOwnData(stored, records.get(0).startOffset(), references));
       }
       Range range = Range.concatenate(records, PackedEntries.joinParts(parts));
-      ranges.add(RangeCodec.encodeRange(range).toBuilder().addAllOwnEntries(references));
+      return new EncodedRange(
+          RangeCodec.encodeRange(range).toBuilder().addAllOwnEntries(references).build(),
+          records.get(records.size() - 1).getEndOffset(),
+          records.stream().mapToLong(Range::countBytes).sum(),
+          records.stream().mapToLong(Range::countEdits).sum(),
+          cache == null ? Set.of() : OwnEntryEncoder.listReferableAuthors(records));
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.storage.log.Interval;
-import io.syncline.storage.log.LogReader;
 import io.syncline.storage.log.StreamIds;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * The order in which one peer gets the streams: oldest first until the sender's own streams have
@@ -34,9 +34,10 @@ final class SendOrder {
    *
    * @param isOwnDue whether the own streams' turn has come even if another stream is older
    */
-  void sortIntervals(List<Interval> intervals, LogReader reader, boolean isOwnDue) {
+  void sortIntervals(
+      List<Interval> intervals, ToLongFunction<Interval> arrivalIndex, boolean isOwnDue) {
     for (Interval interval : intervals) {
-      arrivalIndexes.computeIfAbsent(interval.streamId(), id -> reader.getArrivalIndex(interval));
+      arrivalIndexes.computeIfAbsent(interval.streamId(), id -> arrivalIndex.applyAsLong(interval));
     }
     intervals.sort(Comparator.comparing(item -> arrivalIndexes.getOrDefault(item.streamId(), 0L)));
     hasOwnTurn |= isOwnDue || isOwn(intervals.get(0));
