@@ -81,6 +81,19 @@ An earlier pair, beside another benchmark, was worse for both: 76 s and 24.2 s a
 Joining frames gained nothing at this size. The prototype did not run with 1,000 watchers or on two cores, so that target is still missed.
 `LiveForwarder`'s period alone takes 1.5 of its 2 s.
 
+### Shared reads
+
+This one is in the product. Watchers that have finished their round ask for the same intervals with the same size limit, so `RangeCache` remembers the latest 16 MB of encoded reads, and the arrival
+index of each interval. It needs no cursor and no second sending path, and a watcher gets the bytes that its own read would have given. The author of a large batch reads that interval for itself, since it gets references.
+Rounds do not use the cache: their backlogs differ, and would evict the live intervals.
+
+`bench fan-out --scale 0.01 --rate 150 --seconds 10 --depots 120`, with the depot and its 1,000 watchers together on four cores of an idle machine, in alternating runs:
+
+| Variant | Depot CPU for 10 s of load | Delay, p50 | Delay, p99 |
+|---|---|---|---|
+| Each watcher reads for itself | 51, 55, 53 s | 5.0, 6.2, 5.1 s | 9.4, 11.6, 10.1 s |
+| Shared reads | 16, 18, 16 s | 1.2, 1.2, 1.1 s | 1.7, 1.9, 1.7 s |
+
 ## Overload
 
 The aim is to serve 3,000 simultaneous rounds first come, first served, with half the median wait. **It is missed.** A depot serves 1,000 rounds, which share
