@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_true, get_previous_launcher, get_skewed_environment, run_scenario, wait_until
+from fleet import LAUNCHER, Fleet, check_true, get_previous_launcher, get_skewed_environment, run_scenario, wait_until
 
 SCHEMA = """
 CREATE TABLE invoice(id INTEGER PRIMARY KEY, euros INTEGER, note TEXT);
@@ -33,19 +33,18 @@ def restart_servers(fleet: Fleet, *sites: str) -> None:
 
 
 def migrate_after_collection(fleet: Fleet, is_control: bool) -> None:
-    current_launcher = fleet.launcher
-    previous_launcher = fleet.launcher = get_previous_launcher("0.5.0")
+    previous_launcher = fleet.launcher = get_previous_launcher("0.3.0")
     fleet.start_headquarters(SCHEMA + "CREATE TABLE visit(id INTEGER PRIMARY KEY, note TEXT);")
     fleet.add_depot("north")
     fleet.add_depot("south")
     fleet.add_devices("a")
-    fleet.launcher = current_launcher
+    fleet.launcher = get_previous_launcher("0.5.0")
     restart_servers(fleet, "hq", "south")
     fleet.run_command("raise-level", "hq", "--past", "north,south,a")
     for sql in MIGRATIONS:
         fleet.publish_migration(sql)
 
-    if not is_control:  # The depot north and its laptop stay on 0.5.0 for 12 more days.
+    if not is_control:  # The depot north and its laptop stay on 0.3.0 for 12 more days.
         for site in list(fleet.servers):
             fleet.kill_server(site)
         fleet.environment = get_skewed_environment("+12d")
@@ -60,9 +59,9 @@ def migrate_after_collection(fleet: Fleet, is_control: bool) -> None:
             return (fleet.get_status("a")["collected_before_time"] or "") > "2000"
 
         wait_until(has_collected, "a collects row clocks")
-        fleet.launcher = current_launcher
 
-    restart_servers(fleet, "north")
+    fleet.launcher = LAUNCHER
+    restart_servers(fleet, "hq", "north", "south")
     fleet.run_command("pin", "a", 3)
     exit_codes = [
         fleet.run_command("sync", "a", "--depot", fleet.addresses["hq"], expected_code=None).returncode
