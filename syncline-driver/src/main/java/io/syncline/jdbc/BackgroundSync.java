@@ -7,7 +7,6 @@ import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.device.SyncProgress;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.protocol.SyncSettings;
-import io.syncline.sync.site.OwnRowMonitor;
 import io.syncline.sync.site.Site;
 import io.syncline.sync.transport.NettyRuntime;
 import io.syncline.sync.warmup.JitWarmUp;
@@ -26,7 +25,6 @@ final class BackgroundSync implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundSync.class);
 
   private final Site site;
-  private final OwnRowMonitor ownRows;
   private final JitWarmUp warmUp;
   private final ConflictMonitor conflicts;
   private final NettyRuntime runtime = new NettyRuntime(1);
@@ -39,7 +37,6 @@ final class BackgroundSync implements AutoCloseable {
   BackgroundSync(Site site, ConflictMonitor conflicts) {
     this.conflicts = conflicts;
     this.site = site;
-    ownRows = new OwnRowMonitor(site);
     warmUp = new JitWarmUp(site, new Relay(), () -> {});
   }
 
@@ -47,7 +44,6 @@ final class BackgroundSync implements AutoCloseable {
     MergeResult copy = new MergeResult(); // The caller can still add to its result.
     copy.addResult(result);
     listeners.postChanges(copy);
-    ownRows.requestCheck();
     listeners.postConflictCheck(conflicts);
   }
 
@@ -103,7 +99,6 @@ final class BackgroundSync implements AutoCloseable {
   public void close() {
     try (listeners;
         site;
-        ownRows;
         warmUp;
         runtime) {
       stopNode();
@@ -126,7 +121,6 @@ final class BackgroundSync implements AutoCloseable {
       listeners.postProgress(progress);
       if (progress.phase() == SyncProgress.Phase.PUSH) {
         listeners.postConflictCheck(conflicts); // A seal lists the edits that had already lost.
-        ownRows.requestCheck();
       }
     }
 

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.storage.batch.Acknowledgements;
+import io.syncline.storage.report.OwnRowKeys;
 import io.syncline.storage.report.ViolationReview;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -127,6 +130,48 @@ class ViolationReviewTest {
   private int countOpenEntries() {
     createReview().updateWarning();
     return createReview().readOpenEntries(/* includesAllSites= */ false, 10).entries().size();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void checkWithKnownKeysEqualsScan(long seed) {
+    Random random = new Random(seed);
+    Replica cleo = fleet.joinFrom(ana);
+    OwnRowKeys ownKeys = new OwnRowKeys();
+    for (int stepIndex = 0; stepIndex < 40; stepIndex++) {
+      int id = random.nextInt(8);
+      String sql =
+          switch (random.nextInt(4)) {
+            case 0 -> "INSERT OR IGNORE INTO job VALUES (%d)".formatted(id % 3);
+            case 1 -> "DELETE FROM job WHERE id = %d".formatted(id % 3);
+            case 2 -> "DELETE FROM line WHERE id = %d".formatted(id);
+            default ->
+                "INSERT OR REPLACE INTO line VALUES (%d, %d, 'S%d', 0, 0)"
+                    .formatted(id, random.nextInt(3), random.nextInt(4));
+          };
+      sql += "; INSERT INTO job VALUES (%d)".formatted(100 + stepIndex);
+      if (random.nextBoolean()) {
+        fleet.commitBatch(ana, sql);
+      } else {
+        mergeBatches(ana, fleet.commitBatch(cleo, sql));
+      }
+
+      assertThat(createReview().updateWarning(ownKeys, () -> false)).isTrue();
+      Optional<String> warning = createReview().findWarning();
+      createReview().updateWarning();
+      assertThat(warning).as("stepIndex=%d", stepIndex).isEqualTo(createReview().findWarning());
+    }
+  }
+
+  @Test
+  void cancelledCheckKeepsTheWarningAndLearnsNoKeys() {
+    OwnRowKeys ownKeys = new OwnRowKeys();
+
+    assertThat(createReview().updateWarning(ownKeys, () -> true)).isFalse();
+    assertThat(createReview().findWarning()).isEmpty();
+
+    assertThat(createReview().updateWarning(ownKeys, () -> false)).isTrue();
+    assertThat(createReview().findWarning()).get().asString().contains("3 constraint violations");
   }
 
   private ViolationReview createReview() {

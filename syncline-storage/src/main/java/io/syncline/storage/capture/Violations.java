@@ -167,6 +167,11 @@ public final class Violations {
     }
   }
 
+  /** Returns whether a row of {@code table} can be a violation. */
+  public boolean hasConstraints(Table table) {
+    return !createTableQueries(table).isEmpty();
+  }
+
   private Consumer<List<Value>> createRowCheck(
       Table table, Query query, Consumer<Violation> consumer) {
     String keyTest =

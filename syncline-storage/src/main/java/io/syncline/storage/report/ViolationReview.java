@@ -9,10 +9,10 @@ import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
-import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.Acknowledgements;
 import io.syncline.storage.batch.Acknowledgements.ViolationId;
+import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.capture.ConstraintIds;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.inspect.Violation;
@@ -26,9 +26,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -96,15 +99,29 @@ public final class ViolationReview {
    * write lock, and writes only a changed count. It has no result if a migration commits meanwhile.
    */
   public void updateWarning() {
+    updateWarning(new OwnRowKeys(), () -> false);
+  }
+
+  /**
+   * Like {@link #updateWarning()}, but scans only the tables that {@code ownKeys} lacks, and adds
+   * them to it. Returns false if it has no result, also because {@code isCancelled}.
+   */
+  public boolean updateWarning(OwnRowKeys ownKeys, BooleanSupplier isCancelled) {
     removeResolvedAcknowledgements();
+    database.callInSnapshot(
+        () -> {
+          ownKeys.refreshKeys(new SealedBatches(database), catalog.getVersion());
+          return true;
+        });
     PageBuilder page = new PageBuilder(0);
     EntryReader reader = new EntryReader(selectOpenEntries(page::addEntry));
-    reader.readOwnRows();
+    reader.readOwnRows(ownKeys, isCancelled);
     Metadata metadata = new Metadata(database);
     if (!reader.isOutdated && page.totalCount != metadata.getLong(COUNT_PREFIX + siteId)) {
       database.runOptionalTransaction(
           () -> metadata.setValue(COUNT_PREFIX + siteId, page.totalCount));
     }
+    return !reader.isOutdated;
   }
 
   /**
@@ -231,7 +248,7 @@ public final class ViolationReview {
           if (includesAllSites) {
             new Violations(database, catalog).checkAllRows(reader::addViolation);
           } else {
-            reader.readOwnRows();
+            reader.readOwnRows(new OwnRowKeys(), () -> false);
           }
           return true;
         });
@@ -267,37 +284,74 @@ public final class ViolationReview {
     }
 
     /** Outside a snapshot, it opens one for each range of keys. */
-    void readOwnRows() {
-      new Violations(database, catalog)
-          .checkRows(
-              (table, check) -> {
-                for (Optional<RowKey> key = Optional.of(RowKey.MINIMUM); key.isPresent(); ) {
-                  RowKey afterKey = key.get();
-                  key = database.callInSnapshot(() -> readKeyRange(table, afterKey, check));
-                }
-              },
-              this::addViolation);
+    void readOwnRows(OwnRowKeys ownKeys, BooleanSupplier isCancelled) {
+      Violations violations = new Violations(database, catalog);
+      violations.checkRows(
+          (table, check) -> {
+            if (!database.callInSnapshot(() -> startRange() && violations.hasConstraints(table))) {
+              return;
+            }
+            NavigableSet<RowKey> knownKeys = ownKeys.findKeys(table.getId());
+            NavigableSet<RowKey> foundKeys = new TreeSet<>();
+            int freeKeyCount = knownKeys == null ? ownKeys.countFreeKeys() : Integer.MAX_VALUE;
+            Consumer<RowKey> rowCheck =
+                key -> {
+                  remainingClockCount -= CLOCKS_PER_CHECKED_ROW;
+                  check.accept(KeyVersions.toStoredValues(table, key));
+                  if (foundKeys.size() <= freeKeyCount) {
+                    foundKeys.add(key);
+                  }
+                };
+            for (Optional<RowKey> key = Optional.of(RowKey.MINIMUM); key.isPresent(); ) {
+              RowKey afterKey = key.get();
+              isOutdated |= isCancelled.getAsBoolean();
+              key =
+                  database.callInSnapshot(() -> readKeyRange(table, knownKeys, afterKey, rowCheck));
+            }
+            if (!isOutdated && foundKeys.size() <= freeKeyCount) {
+              ownKeys.putKeys(table.getId(), foundKeys);
+            }
+          },
+          this::addViolation);
+    }
+
+    /** Returns false if the result is outdated. */
+    private boolean startRange() {
+      isOutdated |= new MigrationStore(database).getAppliedVersion() != catalog.getVersion();
+      cursorsByTableId.clear();
+      remainingClockCount = MAX_SNAPSHOT_CLOCK_COUNT;
+      return !isOutdated;
     }
 
     /** Returns the last key of the range, or empty if no further range follows. */
     private Optional<RowKey> readKeyRange(
-        Table table, RowKey afterKey, Consumer<List<Value>> check) {
-      isOutdated |= new MigrationStore(database).getAppliedVersion() != catalog.getVersion();
-      cursorsByTableId.clear();
-      remainingClockCount = MAX_SNAPSHOT_CLOCK_COUNT;
-      return isOutdated
-          ? Optional.empty()
-          : Optional.ofNullable(
-              new RowClocks(database)
-                  .forEachClockOfAuthor(
-                      table,
-                      siteId,
-                      afterKey,
-                      () -> --remainingClockCount <= 0,
-                      clock -> {
-                        remainingClockCount -= CLOCKS_PER_CHECKED_ROW;
-                        check.accept(KeyVersions.toStoredValues(table, clock.key()));
-                      }));
+        Table table,
+        @Nullable NavigableSet<RowKey> knownKeys,
+        RowKey afterKey,
+        Consumer<RowKey> check) {
+      if (!startRange()) {
+        return Optional.empty();
+      } else if (knownKeys == null) {
+        return Optional.ofNullable(
+            new RowClocks(database)
+                .forEachClockOfAuthor(
+                    table,
+                    siteId,
+                    afterKey,
+                    () -> --remainingClockCount <= 0,
+                    clock -> check.accept(clock.key())));
+      }
+      RowClocks.Cursor clocks = new RowClocks(database).openCursor(table);
+      for (RowKey key : knownKeys.tailSet(afterKey, /* inclusive= */ false)) {
+        RowState clock = clocks.findClock(key);
+        if (clock != null && clock.hasAuthor(siteId)) {
+          check.accept(key);
+        }
+        if (remainingClockCount <= 0) {
+          return Optional.of(key);
+        }
+      }
+      return Optional.empty();
     }
   }
 

@@ -68,7 +68,7 @@ final class DeviceSupervisor
                       comparison =
                           instance
                               .comparer()
-                              .compareDueParts(listDepots(result, depots), true)
+                              .compareAfterRound(listDepots(result, depots))
                               .thenCombine(
                                   instance
                                       .pruner()
@@ -172,7 +172,7 @@ final class DeviceSupervisor
     comparison =
         supervisor
             .getNode()
-            .thenCompose(instance -> instance.comparer().compareDueParts(depots, true));
+            .thenCompose(instance -> instance.comparer().compareInBackground(depots, true));
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.integrity.ScanPosition;
 import io.syncline.sync.control.DepotInfo;
+import io.syncline.sync.protocol.BackgroundScheduler;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.protocol.wire.ComparisonReply;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ final class ComparisonRun {
   private final Set<Address> postponingDepots = new HashSet<>();
   private final Map<Address, ComparisonConnection> connections = new LinkedHashMap<>();
   private final CompletableFuture<Void> end = new CompletableFuture<>();
+  private BooleanSupplier shouldYield = () -> false;
   private long comparedByteCount;
 
   /**
@@ -75,6 +78,11 @@ final class ComparisonRun {
     this.pendingRanges = pendingRanges;
     this.repairedRows = repairedRows;
     depots = addresses.stream().distinct().limit(MAX_DEPOT_COUNT).toList();
+  }
+
+  /** Ends the run before a part if {@code condition} holds. */
+  void setYieldCondition(BooleanSupplier condition) {
+    shouldYield = condition;
   }
 
   long getComparedByteCount() {
@@ -114,7 +122,9 @@ final class ComparisonRun {
   }
 
   private void continueRun(boolean isPartDue) {
-    if (isPartDue && !end.isDone()) {
+    if (isPartDue && shouldYield.getAsBoolean()) {
+      end.complete(null);
+    } else if (isPartDue && !end.isDone()) {
       Futures.handleOutcome(
           comparePart(schedule.getPosition(), ScanPosition.END, depots)
               .thenCompose(
@@ -125,6 +135,7 @@ final class ComparisonRun {
           this::continueRun,
           this::handleFailure);
     } else {
+      services.getBackgroundScheduler().recordCompletion(BackgroundScheduler.Job.COMPARISON);
       Futures.handleOutcome(
           comparePendingRanges().thenCompose(unused -> compareRepairedRows()),
           end::complete,

@@ -13,6 +13,7 @@ import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.control.FleetView;
+import io.syncline.sync.protocol.BackgroundScheduler;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.runtime.Address;
@@ -69,7 +70,9 @@ public final class ContentComparer {
   public ContentComparer(NodeServices services, Consumer<MergeResult> listener) {
     this.services = services;
     reader = services.createReplicaWorker("comparison");
-    writer = new RepairWriter(services, listener);
+    writer =
+        new RepairWriter(
+            services, listener.andThen(result -> services.getOwnRows().requestCheck()));
     schedule = new ComparisonSchedule(services.getSite());
   }
 
@@ -97,13 +100,13 @@ public final class ContentComparer {
   private void runPoll(Supplier<Optional<List<Address>>> addresses) {
     if (skippedPollCount > 0) {
       skippedPollCount--;
-    } else if (lastRun.isDone()) {
+    } else if (lastRun.isDone() && !shouldYield()) {
       addresses
           .get()
           .ifPresent(
               depots -> {
                 skippedPollCount = POLLS_PER_RUN - 1;
-                lastRun = compareDueParts(depots, false);
+                lastRun = compareInBackground(depots, false);
               });
     }
   }
@@ -118,18 +121,33 @@ public final class ContentComparer {
     requiredDepots = depots;
   }
 
+  private boolean shouldYield() {
+    return services.getBackgroundScheduler().shouldYield(BackgroundScheduler.Job.COMPARISON);
+  }
+
   /** Compares what is due with the first of {@code depots}. The others decide differences. */
-  public CompletableFuture<ComparisonResult> compareDueParts(
+  public CompletableFuture<ComparisonResult> compareAfterRound(List<Address> depots) {
+    return compareDueParts(depots, true, () -> false);
+  }
+
+  /** Like {@link #compareAfterRound}, but leaves the parts to a later poll during a backlog. */
+  public CompletableFuture<ComparisonResult> compareInBackground(
       List<Address> depots, boolean isAfterRound) {
+    return compareDueParts(depots, isAfterRound, this::shouldYield);
+  }
+
+  private CompletableFuture<ComparisonResult> compareDueParts(
+      List<Address> depots, boolean isAfterRound, BooleanSupplier shouldYield) {
     return enqueueRun(
         depots,
         Resolution.AUTOMATIC,
         isAfterRound,
         /* awaitsMerge= */ false,
+        shouldYield,
         () -> schedule.isOwned() && schedule.isRunDue(isAfterRound));
   }
 
-  /** Like {@link #compareDueParts}, for the whole replica. */
+  /** Like {@link #compareAfterRound}, for the whole replica. */
   public CompletableFuture<ComparisonResult> compareAllParts(
       List<Address> depots, Resolution resolution) {
     return enqueueRun(
@@ -137,6 +155,7 @@ public final class ContentComparer {
         resolution,
         true,
         /* awaitsMerge= */ true,
+        /* shouldYield= */ () -> false,
         () -> {
           schedule.requestFullPass();
           return true;
@@ -203,6 +222,7 @@ public final class ContentComparer {
       Resolution resolution,
       boolean repeatsUnresolved,
       boolean awaitsMerge,
+      BooleanSupplier shouldYield,
       BooleanSupplier isPartDue) {
     CompletableFuture<ComparisonResult> result =
         lastRun
@@ -227,7 +247,14 @@ public final class ContentComparer {
                                   isDue || schedule.isFullPassDue());
                             }))
             .thenCompose(
-                work -> startRun(depots, resolution, awaitsMerge, work.getKey(), work.getValue()))
+                work ->
+                    startRun(
+                        depots,
+                        resolution,
+                        awaitsMerge,
+                        shouldYield,
+                        work.getKey(),
+                        work.getValue()))
             .whenComplete(this::logOutcome);
     lastRun = result;
     return result;
@@ -279,6 +306,7 @@ public final class ContentComparer {
       List<Address> depots,
       Resolution resolution,
       boolean awaitsMerge,
+      BooleanSupplier shouldYield,
       DifferencePage firstPage,
       boolean isPartDue) {
     pendingRanges.setDepots(requiredDepots);
@@ -293,6 +321,7 @@ public final class ContentComparer {
             depots,
             resolution,
             awaitsMerge);
+    started.setYieldCondition(shouldYield);
     run = started;
     if (isClosed) {
       started.cancel();

@@ -33,6 +33,7 @@ public final class PushSender {
 
   private final StorageWorker<Replica> replica;
   private final PushReader reader;
+  private final OwnRowMonitor ownRows;
   private final Target target;
   private final Deque<PushReader.PreparedPush> unconfirmedPushes = new ArrayDeque<>();
 
@@ -90,6 +91,7 @@ public final class PushSender {
             uploadedByteCounts.put(
                 RangeCodec.decodeHash(item.getBatchHash()), item.getByteCount()));
     this.replica = services.getReplica();
+    ownRows = services.getOwnRows();
     this.reader =
         new PushReader(
             services.getSite(),
@@ -227,7 +229,10 @@ public final class PushSender {
   private void sendPage(PushReader.Page page) {
     totalByteCount = page.listedByteCount();
     hasDeferredEdits = page.hasDeferredEdits();
-    isListRequested |= !page.pushes().isEmpty();
+    if (!page.pushes().isEmpty()) {
+      isListRequested = true;
+      ownRows.requestCheck();
+    }
     for (PushReader.PreparedPush push : page.pushes()) {
       if (!isStopped) {
         unconfirmedPushes.add(push);
