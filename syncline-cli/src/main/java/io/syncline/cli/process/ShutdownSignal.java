@@ -1,7 +1,7 @@
 package io.syncline.cli.process;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 public final class ShutdownSignal implements AutoCloseable {
   private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
-  private final CountDownLatch requested = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> request = new CompletableFuture<>();
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
   public ShutdownSignal() {
@@ -20,17 +20,29 @@ public final class ShutdownSignal implements AutoCloseable {
 
   /** Blocks until the process is asked to stop. */
   public void awaitRequest() throws InterruptedException {
-    requested.await();
+    awaitRequestOrEvent(request);
   }
 
   /** Like {@link #awaitRequest()}, and throws the result of {@code failure} if that comes first. */
   public void awaitRequest(CompletableFuture<RuntimeException> failure)
       throws InterruptedException {
-    var unused = failure.thenRun(requested::countDown);
-    requested.await();
+    awaitRequestOrEvent(failure);
     if (failure.isDone()) {
       throw failure.join();
     }
+  }
+
+  /** Like {@link #awaitRequest()}, but also returns once {@code event} has completed. */
+  public void awaitRequestOrEvent(CompletableFuture<?> event) throws InterruptedException {
+    try {
+      CompletableFuture.anyOf(request, event).get();
+    } catch (ExecutionException e) {
+      throw new IllegalArgumentException("the event has failed", e);
+    }
+  }
+
+  public boolean isRequested() {
+    return request.isDone();
   }
 
   @Override
@@ -39,7 +51,7 @@ public final class ShutdownSignal implements AutoCloseable {
   }
 
   private void delayShutdown() {
-    requested.countDown();
+    request.complete(true);
     closed.completeOnTimeout(false, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
   }
 }

@@ -136,7 +136,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
             this::isPullMerged,
             this::addHistoryProblem);
     snapshotSwitch = new SnapshotSwitch(services, agreement.welcome());
-    parts = new PartRequester(services, link, agreement.welcome().getBacklogByteCount());
+    parts = new PartRequester(services, link, round.getListener(), agreement.welcome().getBacklogByteCount());
     distrustedDepotCount = services.getControl().getView().countDistrustedDepots();
     pullProblem = round.getRebuildProblem();
   }

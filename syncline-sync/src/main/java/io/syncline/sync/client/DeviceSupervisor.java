@@ -165,6 +165,11 @@ final class DeviceSupervisor
   }
 
   @Override
+  public boolean onFirstPartMerged() {
+    return listener.onFirstPartMerged();
+  }
+
+  @Override
   public void onRoundComplete(SyncResult result) {
     listener.onRoundComplete(result);
     List<Address> depots = listDepots(result, Objects.requireNonNullElse(watchedDepots, List.of()));

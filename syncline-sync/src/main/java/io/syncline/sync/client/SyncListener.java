@@ -17,6 +17,14 @@ public interface SyncListener {
   /** Called after each transaction that applied or held received edits. */
   default void onMerge(MergeResult result, VersionVector appliedVector) {}
 
+  /**
+   * Called when the first part of a pull is merged and the depot has paused. False leaves it paused,
+   * while the device still pushes.
+   */
+  default boolean onFirstPartMerged() {
+    return true;
+  }
+
   /** Called while watching, for the first round of each connection. */
   default void onRoundComplete(SyncResult result) {}
 

@@ -72,6 +72,11 @@ public final class JitWarmUp implements SyncListener, AutoCloseable {
   }
 
   @Override
+  public boolean onFirstPartMerged() {
+    return listener.onFirstPartMerged();
+  }
+
+  @Override
   public void onRoundComplete(SyncResult result) {
     if (result.pulledEditCount() >= WARMING_EDIT_COUNT) {
       isProcessWarm = true;

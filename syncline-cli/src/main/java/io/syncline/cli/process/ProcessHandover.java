@@ -1,0 +1,89 @@
+package io.syncline.cli.process;
+
+import io.syncline.pages.file.WalInspector;
+import io.syncline.core.SynclineException;
+import java.nio.file.Path;
+import com.sun.jna.Function;
+import com.sun.jna.LastErrorException;
+import com.sun.jna.NativeLibrary;
+import java.io.File;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces the JVM of a watcher's first merge, which has only the quick compiler, with one that has
+ * the optimizing compiler too. A running JVM cannot enable it. The process id and the standard
+ * streams stay. See journal/first-merge-compiler.md.
+ */
+public final class ProcessHandover {
+  /** Set by {@code conf/first-merge.options}. */
+  private static final String PROPERTY = "syncline.handsOver";
+
+  /** Makes the launcher omit that file. */
+  private static final String VARIABLE = "SYNCLINE_HANDED_OVER";
+
+  private static final int MAX_PENDING_FRAME_COUNT = 16_384;
+  private static final long POLL_MILLIS = 100;
+  private static final int MAX_POLL_COUNT = 600;
+
+  private static final int F_SETFD = 2;
+  private static final int FD_CLOEXEC = 1;
+  private static final int FIRST_PRIVATE_DESCRIPTOR = 3;
+
+  /** JNA's call flags hold the number of fixed arguments of a variadic function from this bit. */
+  private static final int FIXED_ARGUMENT_COUNT_SHIFT = 7;
+
+  private ProcessHandover() {}
+
+  /** Returns whether the launcher expects this JVM to call {@link #replaceProcess}. */
+  public static boolean isDue() {
+    return Boolean.getBoolean(PROPERTY);
+  }
+
+  /**
+   * Waits up to a minute for the background checkpoint of a merge. Closing the node would wait for
+   * it too, but without pushing the application's edits.
+   */
+  public static void awaitCheckpoint(Path databaseFile, ShutdownSignal shutdown)
+      throws InterruptedException {
+    try (WalInspector inspector = new WalInspector(databaseFile)) {
+      for (int pollCount = 0;
+          pollCount < MAX_POLL_COUNT
+              && !shutdown.isRequested()
+              && inspector.readPosition().getPendingFrameCount() > MAX_PENDING_FRAME_COUNT;
+          pollCount++) {
+        Thread.sleep(POLL_MILLIS);
+      }
+    } catch (SynclineException e) {
+      LoggerFactory.getLogger(ProcessHandover.class).debug("cannot read the WAL", e);
+    }
+  }
+
+  /** Runs the launcher with {@code arguments} in this process. Returns only if that fails. */
+  public static void replaceProcess(List<String> arguments) {
+    String launcher =
+        SynclineLauncher.findHomeDirectory().orElseThrow().resolve("bin/syncline").toString();
+    List<String> command = new ArrayList<>(List.of("sh", launcher));
+    command.addAll(arguments);
+    try {
+      NativeLibrary process = NativeLibrary.getProcess();
+      process.getFunction("setenv").invokeInt(new Object[] {VARIABLE, "1", 1});
+      // The JVM opens files without O_CLOEXEC, so their locks would outlive it.
+      Function fcntl = process.getFunction("fcntl", 2 << FIXED_ARGUMENT_COUNT_SHIFT);
+      for (String name : Objects.requireNonNullElse(new File("/dev/fd").list(), new String[0])) {
+        int descriptor = Integer.parseInt(name);
+        if (descriptor >= FIRST_PRIVATE_DESCRIPTOR) {
+          fcntl.invokeInt(new Object[] {descriptor, F_SETFD, FD_CLOEXEC});
+        }
+      }
+      process
+          .getFunction("execv", Function.THROW_LAST_ERROR)
+          .invokeInt(new Object[] {"/bin/sh", command.toArray(String[]::new)});
+    } catch (LastErrorException | LinkageError e) {
+      LoggerFactory.getLogger(ProcessHandover.class)
+          .warn("cannot run {}, so large merges take longer: {}", launcher, e.toString());
+    }
+  }
+}
