@@ -4,6 +4,7 @@ import static io.syncline.storage.ReplicaFixture.mergeBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.Acknowledgements;
 import io.syncline.storage.report.OwnRowKeys;
 import io.syncline.storage.report.ViolationReview;
@@ -142,14 +143,15 @@ class ViolationReviewTest {
       int id = random.nextInt(8);
       String sql =
           switch (random.nextInt(4)) {
-            case 0 -> "INSERT OR IGNORE INTO job VALUES (%d)".formatted(id % 3);
-            case 1 -> "DELETE FROM job WHERE id = %d".formatted(id % 3);
-            case 2 -> "DELETE FROM line WHERE id = %d".formatted(id);
+            case 0 -> Text.format("INSERT OR IGNORE INTO job VALUES (%d)", id % 3);
+            case 1 -> Text.format("DELETE FROM job WHERE id = %d", id % 3);
+            case 2 -> Text.format("DELETE FROM line WHERE id = %d", id);
             default ->
-                "INSERT OR REPLACE INTO line VALUES (%d, %d, 'S%d', 0, 0)"
-                    .formatted(id, random.nextInt(3), random.nextInt(4));
+                Text.format(
+                    "INSERT OR REPLACE INTO line VALUES (%d, %d, 'S%d', 0, 0)",
+                    id, random.nextInt(3), random.nextInt(4));
           };
-      sql += "; INSERT INTO job VALUES (%d)".formatted(100 + stepIndex);
+      sql += Text.format("; INSERT INTO job VALUES (%d)", 100 + stepIndex);
       if (random.nextBoolean()) {
         fleet.commitBatch(ana, sql);
       } else {
