@@ -48,6 +48,16 @@ public final class TimestampCodec {
     }
   }
 
+  public static void skipTimestamp(ByteReader reader) {
+    long header = reader.readBoundedLong("timestampCode", Long.MAX_VALUE) - ZERO_CLOCK_TIMES.length;
+    if (header >= 0 && (header & HAS_COUNTER) != 0) {
+      reader.readVarint();
+    }
+    if (header >= 0 && (header == IS_EARLIER || (header & HAS_OTHER_SITE) != 0)) {
+      reader.readVarint();
+    }
+  }
+
   public static Timestamp readTimestamp(Timestamp reference, ByteReader reader) {
     long code = reader.readBoundedLong("timestampCode", Long.MAX_VALUE);
     if (code < ZERO_CLOCK_TIMES.length) {

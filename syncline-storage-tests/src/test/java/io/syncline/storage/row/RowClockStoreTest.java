@@ -339,7 +339,7 @@ class RowClockStoreTest {
         hasDelete ? new DeletedRow(Timestamp.ZERO, List.of(), true) : DeletedRow.UNKNOWN);
   }
 
-  private static Table createTable(int droppedVersion) {
+  static Table createTable(int droppedVersion) {
     List<Column> columns =
         IntStream.rangeClosed(1, 6)
             .mapToObj(

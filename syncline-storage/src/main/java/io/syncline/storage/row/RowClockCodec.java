@@ -42,13 +42,13 @@ public final class RowClockCodec {
   private static final int IS_VERSION_2 = 128;
 
   private static final int INSERT_TIMES = 0;
-  private static final int PREVIOUS_TIMES = 1;
+  static final int PREVIOUS_TIMES = 1;
   private static final int NEW_TIME = 2;
   private static final int NEW_TIME_AND_REPLACED_TIME = 3;
-  private static final int TIME_SOURCE_MASK = 3;
-  private static final int HAS_VALUES = 4;
-  private static final int HAS_COUNT = 8;
-  private static final int GROUP_FLAG_BITS = 4;
+  static final int TIME_SOURCE_MASK = 3;
+  static final int HAS_VALUES = 4;
+  static final int HAS_COUNT = 8;
+  static final int GROUP_FLAG_BITS = 4;
 
   /** The start of 2035. The milliseconds of a time within 17 years of it take 6 bytes. */
   private static final Timestamp BASE_TIME =
@@ -197,12 +197,42 @@ public final class RowClockCodec {
         key, codec.insertTime, deleteTime, cells, codec.insertReplacedTime, deletedRow);
   }
 
+  static boolean isVersion2(ClockBlock.Reader entry) {
+    return entry.peekRecordByte() >= IS_VERSION_2;
+  }
+
+  /** Moves to the first group of a record that has version 2. */
+  static void skipRowTimes(ByteReader reader) {
+    int flags = reader.readByte();
+    if ((flags & HAS_DELETE) != 0) {
+      Timestamp deleteTime = TimestampCodec.readTimestamp(BASE_TIME, reader);
+      if ((flags & OMITS_REPLACED_TIMES) == 0) {
+        DeletedRow.readTimes(deleteTime, reader);
+      }
+    }
+    for (int count = Integer.bitCount(flags & (HAS_INSERT | HAS_INSERT_REPLACED_TIME));
+        count > 0;
+        count--) {
+      TimestampCodec.skipTimestamp(reader);
+    }
+  }
+
+  static int readCellCount(int groupHeader, ByteReader reader) {
+    return (groupHeader & HAS_COUNT) != 0 ? reader.readBoundedInt("cellCount", Column.MAX_ID) : 1;
+  }
+
+  static void skipGroupTimes(int groupHeader, ByteReader reader) {
+    for (int source = NEW_TIME; source <= (groupHeader & TIME_SOURCE_MASK); source++) {
+      TimestampCodec.skipTimestamp(reader);
+    }
+  }
+
   /**
    * Returns false only if no time in the record has the site id whose varint is {@code
    * siteIdBytes}.
    */
   static boolean mayHaveAuthor(ClockBlock.Reader entry, byte[] siteIdBytes) {
-    return entry.containsBytes(siteIdBytes) || entry.peekRecordByte() < IS_VERSION_2;
+    return entry.containsBytes(siteIdBytes) || !isVersion2(entry);
   }
 
   /** Returns whether a row clock keeps the cells of {@code columnId}. */
@@ -305,8 +335,7 @@ public final class RowClockCodec {
       IntPredicate columnFilter, int nextColumnId, ByteReader reader, List<Cell> cells) {
     int header = reader.readInt("groupHeader");
     int firstColumnId = nextColumnId + (header >> GROUP_FLAG_BITS);
-    int cellCount =
-        (header & HAS_COUNT) != 0 ? reader.readBoundedInt("cellCount", Column.MAX_ID) : 1;
+    int cellCount = readCellCount(header, reader);
     int timeSource = header & TIME_SOURCE_MASK;
     if (timeSource >= NEW_TIME) {
       time = TimestampCodec.readTimestamp(time, reader);

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * cheaper query without a table.
  */
 public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable {
-  /** Only a column without affinity keeps its sign. */
-  private static final Value NEGATIVE_ZERO = Value.ofReal(-0.0);
-
   private final Table table;
   private final Map<Integer, Program> programsByColumnId = new HashMap<>();
   private @Nullable Database database;
@@ -59,13 +56,13 @@ public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable
       Value value = sourceValues.get(index);
       canCast &=
           program.sourceAffinities().get(index).isKeptByCast(value.getStorageClass())
-              && !value.equals(NEGATIVE_ZERO);
+              && !isNegativeZero(value);
     }
     try {
       if (canCast) {
         Value result = runStatement(program.query(), sourceValues);
         if (column.affinity().isStoredUnchanged(result.getStorageClass())
-            && !result.equals(NEGATIVE_ZERO)) {
+            && !isNegativeZero(result)) {
           return result;
         } else if (column.affinity() == Affinity.INTEGER
             && result instanceof Value.RealValue real
@@ -81,6 +78,12 @@ public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable
       }
       return null;
     }
+  }
+
+  /** Only a column without affinity keeps its sign. */
+  private static boolean isNegativeZero(Value value) {
+    return value instanceof Value.RealValue real
+        && Double.doubleToRawLongBits(real.value()) == Long.MIN_VALUE;
   }
 
   private List<Value> formatKeys(Column column, List<Value> rowValues) {
@@ -103,7 +106,10 @@ public final class SqliteEvaluator implements DerivationEvaluator, AutoCloseable
   }
 
   private Program getProgram(Column column) {
-    return programsByColumnId.computeIfAbsent(column.id(), id -> compileProgram(column));
+    Program program = programsByColumnId.get(column.id());
+    return program != null
+        ? program
+        : programsByColumnId.computeIfAbsent(column.id(), id -> compileProgram(column));
   }
 
   private Program compileProgram(Column column) {
