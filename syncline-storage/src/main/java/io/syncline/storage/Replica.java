@@ -249,7 +249,7 @@ public final class Replica implements AutoCloseable {
                 }));
   }
 
-  StorageExecutors getExecutors() {
+  public StorageExecutors getExecutors() {
     return executors;
   }
 

@@ -55,7 +55,7 @@ final class BatchSelection implements AutoCloseable {
     }
   }
 
-  /** Returns a cursor over the batches in {@code intervals}. Call it once. */
+  /** Returns a cursor over the batches in {@code intervals}. Any earlier cursor has ended. */
   BatchCursor openCursor(LogReader reader, List<Interval> intervals) {
     intervals.forEach(interval -> startOffsets.put(interval.streamId(), interval.startOffset()));
     return reader.openBatchCursor(intervals);
