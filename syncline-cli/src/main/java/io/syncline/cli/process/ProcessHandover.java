@@ -1,12 +1,12 @@
 package io.syncline.cli.process;
 
-import io.syncline.pages.file.WalInspector;
-import io.syncline.core.SynclineException;
-import java.nio.file.Path;
 import com.sun.jna.Function;
 import com.sun.jna.LastErrorException;
 import com.sun.jna.NativeLibrary;
+import io.syncline.core.SynclineException;
+import io.syncline.pages.file.WalInspector;
 import java.io.File;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

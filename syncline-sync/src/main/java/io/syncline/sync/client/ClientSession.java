@@ -22,6 +22,7 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Rejection;
 import io.syncline.sync.protocol.wire.Status;
+import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.PeerText;
 import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.Handshakes;
@@ -107,15 +108,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     link = agreement.link();
     receivedHeads = agreement.sentVector().createCopy();
     isDepotIsolated = agreement.welcome().getIsIsolated();
-    VersionVector depotVector =
-        VectorCodec.applyDifference(agreement.peerVector(), agreement.welcome().getReceiptHeads());
-    pushSender =
-        new PushSender(
-            services,
-            depotVector,
-            agreement.welcome().getUploadsList(),
-            agreement.clockSteps(),
-            this);
+    pushSender = PushSender.createForDepot(services, services.getReplica(), agreement, this);
     relaySender = new RangeSender(link, services, this::recordRelayStep);
     rangeReceiver = new RangeReceiver(link, services, round.getOwnEntries(), this::recordRange);
     historyFetcher = new HistoryFetcher(services, agreement.address());
@@ -136,7 +129,9 @@ final class ClientSession implements Link.Listener, PushSender.Target {
             this::isPullMerged,
             this::addHistoryProblem);
     snapshotSwitch = new SnapshotSwitch(services, agreement.welcome());
-    parts = new PartRequester(services, link, round.getListener(), agreement.welcome().getBacklogByteCount());
+    parts =
+        new PartRequester(
+            services, link, round.getListener(), agreement.welcome().getBacklogByteCount());
     distrustedDepotCount = services.getControl().getView().countDistrustedDepots();
     pullProblem = round.getRebuildProblem();
   }
@@ -181,6 +176,10 @@ final class ClientSession implements Link.Listener, PushSender.Target {
 
   Link getLink() {
     return link;
+  }
+
+  Address getAddress() {
+    return agreement.address();
   }
 
   boolean isDepotIsolated() {

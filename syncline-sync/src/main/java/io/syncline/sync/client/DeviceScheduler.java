@@ -1,5 +1,6 @@
 package io.syncline.sync.client;
 
+import io.syncline.storage.Replica;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.report.SyncProblem;
@@ -58,6 +59,9 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
 
   /** Set from the report of a blocking lock until that lock is released. */
   private @Nullable CompletableFuture<Boolean> lockReport;
+
+  /** Set from the start of a {@link SealedPushSession} until a round has connected again. */
+  private @Nullable Failover<Boolean> sealedPush;
 
   private boolean isLive;
 
@@ -386,6 +390,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
     services.getClockRecorder().recordSample();
     List.copyOf(failovers).forEach(Failover::runHeartbeat);
     reportBlockingLock();
+    pushBesideMerge();
     ClientSession session = isLive ? getSession() : null;
     depotProbe.runHeartbeat(
         session != null && session.isDepotIsolated() ? session.getLink() : null,
@@ -398,6 +403,38 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
           view -> {},
           failure -> LOGGER.debug("cannot read the control records", failure));
     }
+  }
+
+  /** The next handshake of a round waits for the replica's worker, which a merge can occupy. */
+  private void pushBesideMerge() {
+    ClientSession session = getSession();
+    if (session != null && session.getLink().isOpen()) {
+      if (sealedPush != null) {
+        sealedPush.cancel(StorageWorker.createStoppedError());
+        sealedPush = null;
+      }
+      return;
+    } else if (session == null
+        || sealedPush != null
+        || !session.getPushSender().hasUnconfirmedBatches()
+        || services.getApplier().getStepDurationMillis() == 0) {
+      return;
+    }
+    List<Address> addresses = new ArrayList<>(listAddresses(roundDepots));
+    if (addresses.remove(session.getAddress())) {
+      addresses.add(session.getAddress());
+    }
+    StorageWorker<Replica> reader = services.createReplicaWorker("sealed-push");
+    Failover<Boolean> failover = createFailover(addresses, new SealedPushSession(services, reader));
+    sealedPush = failover;
+    Futures.handleOutcome(
+        failover
+            .start()
+            .handle((result, failure) -> true) // The round meets the same failure.
+            .thenRun(() -> removeFailover(failover))
+            .thenCompose(unused -> reader.close()),
+        unused -> {},
+        failure -> LOGGER.debug("cannot close the replica", failure));
   }
 
   private void reportBlockingLock() {

@@ -18,8 +18,8 @@ public interface SyncListener {
   default void onMerge(MergeResult result, VersionVector appliedVector) {}
 
   /**
-   * Called when the first part of a pull is merged and the depot has paused. False leaves it paused,
-   * while the device still pushes.
+   * Called when the first part of a pull is merged and the depot has paused. False leaves it
+   * paused, while the device still pushes.
    */
   default boolean onFirstPartMerged() {
     return true;

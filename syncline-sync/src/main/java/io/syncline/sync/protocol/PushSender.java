@@ -13,6 +13,7 @@ import io.syncline.sync.protocol.wire.Upload;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.wire.ClockStepDetector;
 import io.syncline.sync.wire.ProtocolException;
+import io.syncline.sync.wire.VectorCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -85,12 +86,37 @@ public final class PushSender {
       List<Upload> uploads,
       ClockStepDetector clockSteps,
       Target target) {
+    this(services, services.getReplica(), depotVector, uploads, clockSteps, target);
+  }
+
+  /** Creates an idle sender that uses {@code replica}, for the depot of {@code agreement}. */
+  public static PushSender createForDepot(
+      NodeServices services,
+      StorageWorker<Replica> replica,
+      OutboundHandshake.Agreement agreement,
+      Target target) {
+    return new PushSender(
+        services,
+        replica,
+        VectorCodec.applyDifference(agreement.peerVector(), agreement.welcome().getReceiptHeads()),
+        agreement.welcome().getUploadsList(),
+        agreement.clockSteps(),
+        target);
+  }
+
+  private PushSender(
+      NodeServices services,
+      StorageWorker<Replica> replica,
+      VersionVector depotVector,
+      List<Upload> uploads,
+      ClockStepDetector clockSteps,
+      Target target) {
     Map<Hash, Long> uploadedByteCounts = new HashMap<>();
     uploads.forEach(
         item ->
             uploadedByteCounts.put(
                 RangeCodec.decodeHash(item.getBatchHash()), item.getByteCount()));
-    this.replica = services.getReplica();
+    this.replica = replica;
     ownRows = services.getOwnRows();
     this.reader =
         new PushReader(
@@ -105,6 +131,12 @@ public final class PushSender {
   /** Seals and pushes the edits committed so far. Costs one point read if there are none. */
   public void pushNewEdits() {
     isSealRequested = true;
+    startReading();
+  }
+
+  /** Pushes the batches that are sealed already. */
+  public void pushSealedBatches() {
+    isListRequested = true;
     startReading();
   }
 
@@ -186,6 +218,11 @@ public final class PushSender {
   /** Returns whether everything requested is confirmed, or stopped, and the receipts are stored. */
   public boolean isIdle() {
     return !isReading && storingCount == 0 && unconfirmedPushes.isEmpty();
+  }
+
+  /** Returns whether batches may be sealed that the depot has not confirmed, even after a stop. */
+  public boolean hasUnconfirmedBatches() {
+    return isReading || confirmedByteCount < totalByteCount;
   }
 
   public boolean isAwaitingReceipt() {
