@@ -168,12 +168,13 @@ class ViolationReviewTest {
   @Test
   void cancelledCheckKeepsTheWarningAndLearnsNoKeys() {
     OwnRowKeys ownKeys = new OwnRowKeys();
+    fleet.commitBatch(ana, "INSERT INTO job VALUES (1)");
 
     assertThat(createReview().updateWarning(ownKeys, () -> true)).isFalse();
-    assertThat(createReview().findWarning()).isEmpty();
+    assertThat(createReview().findWarning()).get().asString().contains("3 constraint violations");
 
     assertThat(createReview().updateWarning(ownKeys, () -> false)).isTrue();
-    assertThat(createReview().findWarning()).get().asString().contains("3 constraint violations");
+    assertThat(createReview().findWarning()).get().asString().contains("2 constraint violations");
   }
 
   private ViolationReview createReview() {
