@@ -129,6 +129,8 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 |---|---|
 | [Command-line safety](command-line-safety.md) | Which defaults keep a mistake from replicating? |
 | [Cold start](cold-start.md), [TLS in a cold process](tls-cold-start.md) | How does a command start quickly? |
+| [The cold laptop](cold-laptop.md), [its compiler](first-merge-compiler.md), [its first part](first-part.md) | How does a new process on two cores make a backlog queryable about as fast as plain SQLite? |
+| [Background work](background-work.md) | How do scans and checkpoints stay out of the way of a backlog and of saves? |
 | [Exit checkpoint](exit-checkpoint.md) | What does `sync` do with a large WAL before it exits? |
 | [Log queries](log-queries.md) | How do `history` and `conflicts` search a large log? |
 | [Idle readers](idle-reader-lock.md) | How does sync get the write lock from a transaction that has only read? |
