@@ -13,15 +13,17 @@ import sys
 import tempfile
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import barrier
 import warm_jvm
 
 LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
 HEADQUARTERS = "hq"
 ISOLATED_EXIT_CODE = 5
+BARRIER_TIMEOUT_S = 40
 COMMAND_TIMEOUT_S = 900
 LINK_TIMEOUT_S = 60
 QUICK_JVM_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4"
@@ -95,6 +97,13 @@ def get_skewed_environment(offset: str) -> dict[str, str]:
     }
 
 
+def is_in_transaction(connection: sqlite3.Connection) -> bool:
+    try:
+        return connection.in_transaction
+    except sqlite3.ProgrammingError:  # It is closed.
+        return False
+
+
 class Fleet:
     """Headquarters plus any depots and devices, each a real process or directory under `root`."""
 
@@ -106,7 +115,31 @@ class Fleet:
         self.servers: dict[str, subprocess.Popen[bytes]] = {}
         self.devices: list[str] = []
         self.schema_version = 0
+        self.progress_ports: dict[str, int] = {}
+        self.uses_barrier = False  # Whether each step calls wait_until_idle, and new servers delay their work.
+        self.waits_for_links = True
+        self.depot_connections: set[sqlite3.Connection] = set()
         (root / "migrations").mkdir()
+
+    def wait_until_idle(self, timeout_s: float = BARRIER_TIMEOUT_S) -> None:
+        """Wait until the running depots have sealed, exchanged, merged and corrected every edit that they can."""
+        work = barrier.wait_until_idle(self.servers, self.progress_ports, self.waits_for_links, timeout_s)
+        if work:
+            raise SetupError(f"the depots are not idle after {timeout_s} s; see tests/system/README.md: {work}")
+
+    def run_default_barrier(self) -> None:
+        """The script's own transaction on a depot blocks its merges on purpose."""
+        if self.uses_barrier and not any(is_in_transaction(connection) for connection in list(self.depot_connections)):
+            self.wait_until_idle()
+
+    @contextlib.contextmanager
+    def suspend_barrier(self) -> Iterator[None]:
+        """For steps that need, or cause, a state in which a depot has work pending."""
+        used_barrier, self.uses_barrier = self.uses_barrier, False
+        try:
+            yield
+        finally:
+            self.uses_barrier = used_barrier
 
     def run_command(
         self,
@@ -126,6 +159,7 @@ class Fleet:
         environment = environment or self.environment
         words = [command, str(self.root / site), *map(str, arguments)]
         can_use_warm_jvm = is_setup and environment is None and self.launcher == LAUNCHER
+        self.run_default_barrier()
         deadline = time.monotonic() + LINK_TIMEOUT_S
         while True:
             result = warm_jvm.CLIENT.try_run_command(words, COMMAND_TIMEOUT_S) if can_use_warm_jvm else None
@@ -142,6 +176,7 @@ class Fleet:
                 break
         if expected_code is not None and result.returncode != expected_code:
             raise SetupError(f"{command} {site}: exit {result.returncode}: {' '.join(result.stderr.split())[-400:]}")
+        self.run_default_barrier()
         return result
 
     def start_headquarters(self, schema_sql: str = "", base_database: Path | None = None) -> None:
@@ -154,6 +189,11 @@ class Fleet:
         self.start_server(HEADQUARTERS)
 
     def start_server(self, site: str, *arguments: str, environment: dict[str, str] | None = None) -> None:
+        self.progress_ports[site] = int(get_free_address().split(":")[1])
+        variables = {"SYNCLINE_PROGRESS_PORT": str(self.progress_ports[site])}
+        if self.uses_barrier:
+            variables["SYNCLINE_DELAY_SEED"] = f"{os.getenv('DELAY_SEED', '1')} {Path(sys.argv[0]).name} {site}"
+        self.waits_for_links &= "--advertise" not in arguments  # A proxy can hold the traffic of that address.
         with open(self.root / f"{site}.log", "ab") as log_file:
             self.servers[site] = subprocess.Popen(
                 [self.launcher, "serve", self.root / site, "--listen", self.addresses[site], *arguments],
@@ -161,7 +201,7 @@ class Fleet:
                 stdout=log_file,
                 stderr=log_file,
                 start_new_session=True,
-                env=environment or self.environment,
+                env=(environment or self.environment or os.environ) | variables,
             )
         host, port = self.addresses[site].split(":")
 
@@ -170,8 +210,15 @@ class Fleet:
                 return probe.connect_ex((host, int(port))) == 0
 
         wait_until(is_listening, f"{site} listens")
+        self.run_default_barrier()
+
+    def is_served(self, site: str) -> bool:
+        """`servers` also has the processes of other commands."""
+        return site in self.servers and site in self.progress_ports
 
     def kill_server(self, site: str) -> None:
+        if self.is_served(site):
+            self.run_default_barrier()
         process = self.servers.pop(site)
         with contextlib.suppress(ProcessLookupError):
             os.killpg(process.pid, signal.SIGKILL)
@@ -200,16 +247,14 @@ class Fleet:
             self.devices.append(site)
 
     def add_depot(self, site: str) -> None:
-        """Start a new depot, and wait for its first report to headquarters, for at most LINK_TIMEOUT_S.
+        """Start a new depot, and wait for its first report to headquarters.
 
         Before its first link no other site knows its address, nor does a backup of headquarters.
         """
         self.join_site(site, "depot")
         self.addresses[site] = get_free_address()
         self.start_server(site)
-        deadline = time.monotonic() + LINK_TIMEOUT_S
-        while not self.has_report(site) and time.monotonic() < deadline:
-            time.sleep(0.1)
+        wait_until(lambda: self.has_report(site), f"headquarters has a report of {site}", LINK_TIMEOUT_S)
 
     def has_report(self, site: str) -> bool:
         """Return whether headquarters has a status report of `site`. Release 0.1.0 does not tell, and gives True."""
@@ -246,11 +291,18 @@ class Fleet:
         return json.loads(self.run_command("status", site, "--json", is_setup=True).stdout)
 
     def open_database(self, site: str) -> contextlib.closing[sqlite3.Connection]:
-        return contextlib.closing(sqlite3.connect(self.root / site / "data.db", timeout=60, isolation_level=None))
+        if self.is_served(site):
+            self.run_default_barrier()
+        connection = sqlite3.connect(self.root / site / "data.db", timeout=60, isolation_level=None)
+        if self.is_served(site):
+            self.depot_connections.add(connection)
+        return contextlib.closing(connection)
 
     def execute_sql(self, site: str, sql: str) -> None:
         with self.open_database(site) as connection:
             connection.executescript(sql)
+        if self.is_served(site):
+            self.run_default_barrier()
         time.sleep(0.02)  # The next edit, at any site, gets a later wall time.
 
     def query_rows(self, site: str, sql: str) -> list[tuple[object, ...]]:
@@ -303,6 +355,7 @@ def run_scenario(scenario: Callable[[Fleet, bool], None]) -> None:
     if not is_timed_script():
         os.environ["JAVA_OPTS"] = f"{QUICK_JVM_OPTIONS} {os.getenv('JAVA_OPTS', '')}"
         warm_jvm.CLIENT.enable_commands()
+        fleet.uses_barrier = True
     try:
         scenario(fleet, "--control" in sys.argv)
         if UNMET_PROMISES and "--control" not in sys.argv:
@@ -320,6 +373,7 @@ def run_scenario(scenario: Callable[[Fleet, bool], None]) -> None:
         print("SETUP ERROR:", " ".join(str(error).split()))
         sys.exit(2)
     finally:
+        fleet.uses_barrier = False
         for site in list(fleet.servers):
             fleet.kill_server(site)
         if "--keep" in sys.argv:

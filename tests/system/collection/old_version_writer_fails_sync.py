@@ -18,6 +18,7 @@ MAX_UPDATE_COUNT = 400
 def update_row_continuously(
     fleet: Fleet, is_control: bool, edit_sql: str = "UPDATE job SET reading = reading + 1 WHERE id = 1"
 ) -> None:
+    fleet.uses_barrier = False  # The writer never lets the depot become idle.
     clocks = create_clocks(fleet)
     fleet.start_headquarters(
         "CREATE TABLE job(id INTEGER PRIMARY KEY, note TEXT, reading INTEGER); INSERT INTO job VALUES (1, '', 0);"

@@ -16,6 +16,7 @@ ROW_COUNT = 20_000
 
 
 def correct_concurrently(fleet: Fleet, is_control: bool) -> None:
+    fleet.uses_barrier = False  # The commands must meet the server's correction.
     fleet.start_headquarters("CREATE TABLE job(id INTEGER PRIMARY KEY, note TEXT)")
     fleet.add_devices("ana")
     fleet.run_command("pin", "ana", "1")

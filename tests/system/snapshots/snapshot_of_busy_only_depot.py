@@ -20,6 +20,7 @@ def write_until_stopped(fleet: Fleet, stop_event: threading.Event) -> None:
 
 
 def write_snapshots(fleet: Fleet, is_control: bool) -> None:
+    fleet.uses_barrier = False  # The snapshot must meet unsent edits.
     fleet.start_headquarters(JOB_SQL)
     fleet.add_devices("a")
     stop_event = threading.Event()

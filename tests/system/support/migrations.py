@@ -122,7 +122,7 @@ def delay_migration_commit(fleet: Fleet, sql: str, depot: str) -> Iterator[subpr
         stderr=subprocess.DEVNULL,
     )
     try:
-        with fleet.open_database(HEADQUARTERS) as connection:
+        with fleet.suspend_barrier(), fleet.open_database(HEADQUARTERS) as connection:
             deadline = time.monotonic() + 180
             while not connection.execute("SELECT 1 FROM _syncline_staged_edit").fetchall():
                 if process.poll() is not None or time.monotonic() > deadline:

@@ -3,6 +3,7 @@ package io.syncline.cli.command;
 import io.syncline.cli.admin.AdminServer;
 import io.syncline.cli.admin.AdminToken;
 import io.syncline.cli.admin.DepotAdminSource;
+import io.syncline.cli.admin.ProgressServer;
 import io.syncline.cli.output.Logging;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.ShutdownSignal;
@@ -96,8 +97,12 @@ final class ServeCommand extends SiteCommand {
             .build();
     try (ShutdownSignal shutdown = new ShutdownSignal();
         AdminServer adminServer = adminAddress == null ? null : new AdminServer(adminAddress);
+        ProgressServer progressServer = ProgressServer.bindIfRequested();
         NodeRuntime runtime = new NodeRuntime(getContext());
         DepotNode depot = startDepot(runtime, site, settings)) {
+      if (progressServer != null) {
+        progressServer.startServing(depot);
+      }
       if (adminServer != null) {
         adminServer.startServing(
             AdminToken.loadOrCreate(directory), new DepotAdminSource(site, depot::getStats));

@@ -8,6 +8,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.report.SyncProblem;
+import io.syncline.sync.protocol.Applier;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.RangeCache;
@@ -21,6 +22,7 @@ import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.ConnectionHandler;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.InjectedDelays;
 import io.syncline.sync.runtime.PeriodicTask;
 import io.syncline.sync.runtime.Throttle;
 import io.syncline.sync.runtime.TransportException;
@@ -144,6 +146,9 @@ final class Depot implements Gossip.Host, LogService.Listener {
     periodicTasks.add(
         new PeriodicTask(
             eventLoop, services.getSettings().localPollMillis(), localWriter::pushNewEdits));
+    if (InjectedDelays.isEnabled()) {
+      delayMerges(new InjectedDelays(services.getEnvironment(), "merge"));
+    }
     gapRecovery.readSkippedEntries();
     gossip.start();
     applyControlRecords();
@@ -167,6 +172,10 @@ final class Depot implements Gossip.Host, LogService.Listener {
   /** Thread-safe. */
   DepotStats getStats() {
     return stats;
+  }
+
+  CompletableFuture<DepotProgress> readProgress() {
+    return new ProgressReader(this, services, correctionTask).readProgress();
   }
 
   ClockDisputes getClockDisputes() {
@@ -337,6 +346,14 @@ final class Depot implements Gossip.Host, LogService.Listener {
   public void onRewind() {
     rangeCache = new RangeCache();
     updateState(true);
+  }
+
+  private void delayMerges(InjectedDelays delays) {
+    Applier applier = services.getApplier();
+    applier.setMergeGate(
+        () ->
+            delays.isGateOpen(
+                !applier.getApplied().covers(services.getLog().getHeads()), applier::requestStep));
   }
 
   private void deliverAdvances(List<Interval> advances) {

@@ -75,6 +75,11 @@ public final class DepotNode implements AutoCloseable {
     return Objects.requireNonNull(depot).getStats();
   }
 
+  /** Completes once the depot has ended its running merge. Fails while it reopens its files. */
+  public CompletableFuture<DepotProgress> readProgress() {
+    return eventLoop.startOperation(() -> Objects.requireNonNull(depot).readProgress());
+  }
+
   /** Completes with the cause if the depot stops by itself, because it must not or cannot serve. */
   public CompletableFuture<RuntimeException> getFatalFailure() {
     return fatalFailure;

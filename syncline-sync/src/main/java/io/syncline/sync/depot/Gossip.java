@@ -19,6 +19,7 @@ import io.syncline.sync.protocol.wire.Vector;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.runtime.InjectedDelays;
 import io.syncline.sync.runtime.Throttle;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.wire.ClockSkewException;
@@ -63,6 +64,7 @@ final class Gossip implements NeighborDialer.Network {
   private final SeedDialer seedDialer;
   private final ServerInstances instances;
   private final NeighborDialer dialer;
+  private final InjectedDelays linkDelays;
   private final Set<Long> unannouncedStreamIds = new TreeSet<>();
   private final Throttle announcer;
   private final Throttle recordSender;
@@ -92,6 +94,7 @@ final class Gossip implements NeighborDialer.Network {
     scheduler = new FetchScheduler(services.getLog().getHeads(), sessions);
     instances = new ServerInstances(services);
     dialer = new NeighborDialer(this, services.getEnvironment().getRandom());
+    linkDelays = new InjectedDelays(services.getEnvironment(), "link");
     seedDialer = new SeedDialer(services, host::applyControlRecords);
     announcer = new Throttle(eventLoop, ANNOUNCEMENT_INTERVAL_MILLIS, this::announceHeads);
     recordSender =
@@ -427,7 +430,7 @@ final class Gossip implements NeighborDialer.Network {
         new OutboundHandshake(
             services,
             Objects.requireNonNull(peerAddresses.get(depotId)),
-            CompletableFuture.completedFuture(hello));
+            linkDelays.awaitDelay().thenApply(unused -> hello));
     host.addLink(handshake.getLink());
     Futures.handleOutcome(
         handshake.getResult(),

@@ -125,8 +125,8 @@ final class LocalWriter {
     }
   }
 
-  /** Completes when the edits committed so far are in the log, or cannot be put there now. */
-  CompletableFuture<Boolean> flushEdits() {
+  /** Completes with whether the running writer has edits that are not in the log. */
+  CompletableFuture<Boolean> hasUnsentEdits() {
     return outboxReader
         .submit(
             replica ->
@@ -134,11 +134,13 @@ final class LocalWriter {
                         + replica.getSealedBatches().getUnacknowledgedEditCount()
                     > 0)
         .exceptionally(failure -> false)
-        .thenCompose(
-            hasUnsentEdits ->
-                hasUnsentEdits && session != null
-                    ? awaitPush()
-                    : CompletableFuture.completedFuture(true));
+        .thenApply(hasEdits -> hasEdits && session != null);
+  }
+
+  /** Completes when the edits committed so far are in the log, or cannot be put there now. */
+  CompletableFuture<Boolean> flushEdits() {
+    return hasUnsentEdits()
+        .thenCompose(hasEdits -> hasEdits ? awaitPush() : CompletableFuture.completedFuture(true));
   }
 
   /** Returns why the last push failed, or null if it did not. */
