@@ -4,6 +4,7 @@ import os
 import re
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections import Counter
@@ -45,12 +46,24 @@ def read_verdict_suffixes() -> dict[str, str]:
 
 
 def needs_releases(path: Path) -> bool:
-    """Return whether the script, or a module of support/ that it imports, runs an earlier release."""
+    """Return whether the script, or a script or module of support/ that it imports, runs an earlier release."""
     source = path.read_text()
-    modules = re.findall(r"^from (support\.\w+) import", source, re.MULTILINE)
-    return "get_previous_launcher" in source or any(
-        needs_releases(ROOT / f"{module.replace('.', '/')}.py") for module in modules
-    )
+    modules = [ROOT / package / f"{name}.py" for package, name in re.findall(r"^from (\w+)\.(\w+) import", source, re.M)]
+    return "get_previous_launcher" in source or any(needs_releases(module) for module in modules if module.exists())
+
+
+def run_measured(command: list[object], environment: dict[str, str]) -> tuple[subprocess.CompletedProcess[str], float]:
+    """Also return the CPU seconds of `command` and of the descendants that it has waited for."""
+    with tempfile.TemporaryFile("a+", errors="replace") as stdout, tempfile.TemporaryFile(
+        "a+", errors="replace"
+    ) as stderr:
+        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr, env=environment)
+        _, status, usage = os.wait4(process.pid, 0)
+        process.returncode = os.waitstatus_to_exitcode(status)
+        stdout.seek(0)
+        stderr.seek(0)
+        result = subprocess.CompletedProcess(command, process.returncode, stdout.read(), stderr.read())
+    return result, usage.ru_utime + usage.ru_stime
 
 
 class ScriptRunner:
@@ -72,13 +85,9 @@ class ScriptRunner:
     def run_script(self, name: str) -> None:
         jvm = getattr(self.thread_state, "jvm", None) or WarmJvm(Path(get_class_path()).parents[1])
         start_time = time.monotonic()
-        result = subprocess.run(
+        result, cpu_time_s = run_measured(
             ["timeout", "-k", "20", str(TIMEOUT_S), sys.executable, ROOT / name, *["--control"] * self.is_control],
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            text=True,
-            errors="replace",
-            env=os.environ | {SOCKET_VARIABLE: jvm.socket_path},
+            os.environ | {SOCKET_VARIABLE: jvm.socket_path},
         )
         last_line = (result.stdout.splitlines() or result.stderr.splitlines() or ["no output"])[-1]
         verdict = "hold" if result.returncode == 0 else VERDICTS_BY_PREFIX.get(last_line.split(":")[0], "error")
@@ -86,7 +95,9 @@ class ScriptRunner:
             jvm.close()
         self.thread_state.jvm = None if verdict == "error" else jvm
         verdict = self.verdicts[name] = verdict + self.suffixes.get(name, "")
-        report = f"{verdict:16} {name} ({time.monotonic() - start_time:.0f} s) {last_line[:300]}\n"
+        report = (
+            f"{verdict:16} {name} ({time.monotonic() - start_time:.0f} s, {cpu_time_s:.0f} CPU s) {last_line[:300]}\n"
+        )
         if self.is_failure(verdict):
             report += "".join(f"    {line}\n" for line in (result.stderr[-2000:] + result.stdout[-2000:]).splitlines())
         print(report, end="", file=self.output, flush=True)
