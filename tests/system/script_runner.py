@@ -48,7 +48,9 @@ def read_verdict_suffixes() -> dict[str, str]:
 def needs_releases(path: Path) -> bool:
     """Return whether the script, or a script or module of support/ that it imports, runs an earlier release."""
     source = path.read_text()
-    modules = [ROOT / package / f"{name}.py" for package, name in re.findall(r"^from (\w+)\.(\w+) import", source, re.M)]
+    modules = [
+        ROOT / package / f"{name}.py" for package, name in re.findall(r"^from (\w+)\.(\w+) import", source, re.M)
+    ]
     return "get_previous_launcher" in source or any(needs_releases(module) for module in modules if module.exists())
 
 

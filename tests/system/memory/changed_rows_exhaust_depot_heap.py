@@ -11,6 +11,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario, wait_until
 from support.depot_links import Proxy, RateLimit, count_rows, has_exited, poll_until, read_server_log
+from support.page_writer import check_snapshot_loaded
 
 TABLES = ("photo", "video", "drawing")
 ROWS_PER_TABLE = 3
@@ -31,7 +32,8 @@ def catch_up_from_changed_rows(fleet: Fleet, is_control: bool) -> None:
 
     proxy = Proxy(fleet.addresses["hq"], download=RateLimit(None if is_control else 4_400_000))
     for _ in range(2):
-        if fleet.run_command("sync", "b", "--depot", proxy.address, expected_code=None).returncode == 0:
+        result = fleet.run_command("sync", "b", "--depot", proxy.address, "--json", expected_code=None)
+        if result.returncode == 0:
             break
         if poll_until(lambda: has_exited(fleet, "hq"), 5):
             fleet.start_server("hq")
@@ -43,6 +45,7 @@ def catch_up_from_changed_rows(fleet: Fleet, is_control: bool) -> None:
     check_equal(
         [count_rows(fleet, "b", table) for table in TABLES], [ROWS_PER_TABLE] * len(TABLES), "rows on the laptop"
     )
+    check_snapshot_loaded(result.stdout)
 
 
 run_scenario(catch_up_from_changed_rows)

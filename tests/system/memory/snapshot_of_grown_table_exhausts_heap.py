@@ -12,6 +12,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, PromiseViolation, check_equal, check_true, run_scenario, wait_until
 from support.depot_links import count_rows
+from support.page_writer import check_snapshot_loaded
 
 TRANSACTION_ROW_COUNT = 20_000
 SYNC_TIMEOUT_S = 150
@@ -40,7 +41,10 @@ def load_grown_table(fleet: Fleet, is_control: bool) -> None:
     try:
         results = [
             subprocess.run(
-                [fleet.launcher, "sync", fleet.root / "b"], text=True, capture_output=True, timeout=SYNC_TIMEOUT_S
+                [fleet.launcher, "sync", fleet.root / "b", "--json"],
+                text=True,
+                capture_output=True,
+                timeout=SYNC_TIMEOUT_S,
             )
             for _ in range(2)
         ]
@@ -51,6 +55,7 @@ def load_grown_table(fleet: Fleet, is_control: bool) -> None:
         f"syncs ended with {[result.stderr.splitlines()[-1:] for result in results]}",
     )
     check_equal(count_rows(fleet, "b", "reading"), row_count, "rows on the laptop")
+    check_snapshot_loaded(results[0].stdout)
 
 
 run_scenario(load_grown_table)

@@ -11,7 +11,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
-from support.page_writer import PHOTO_TABLE_SQL, create_snapshot_backlog, format_series, start_sync
+from support.page_writer import (
+    PHOTO_TABLE_SQL,
+    check_snapshot_loaded,
+    create_snapshot_backlog,
+    format_series,
+    start_sync,
+)
 
 ROW_COUNT = 5000
 
@@ -38,12 +44,15 @@ def replace_during_load(fleet: Fleet, is_control: bool) -> None:
             time.sleep(0.01)
             if process.poll() is not None:
                 break
-        print(process.communicate(timeout=100)[0])
+        output = process.communicate(timeout=100)[0]
+    print(output)
     check_equal(
         fleet.query_rows("b", "SELECT (SELECT count(*) FROM job), (SELECT count(*) FROM local_draft)"),
         [(ROW_COUNT, ROW_COUNT)],
         f"jobs and drafts after a sync with exit code {process.returncode}",
     )
+    if not is_control:
+        check_snapshot_loaded(output)
 
 
 run_scenario(replace_during_load)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario
-from support.page_writer import PHOTO_TABLE_SQL, create_snapshot_backlog, start_sync
+from support.page_writer import PHOTO_TABLE_SQL, check_snapshot_loaded, create_snapshot_backlog, start_sync
 
 
 def insert_documents(fleet: Fleet, is_control: bool) -> None:
@@ -38,6 +38,7 @@ def insert_documents(fleet: Fleet, is_control: bool) -> None:
         [(commit_count,)],
         f"committed documents after a sync with exit code {process.returncode}",
     )
+    check_snapshot_loaded(output)
 
 
 run_scenario(insert_documents)

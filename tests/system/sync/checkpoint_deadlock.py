@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_true, run_scenario
+from fleet import Fleet, SetupError, check_true, run_scenario
 from support.page_writer import format_series, is_page_writer_active, start_sync
 
 BUSY_TIMEOUT_S = 20
@@ -28,7 +28,9 @@ def run_checkpoint(fleet: Fleet, mode: str) -> None:
 def measure_save(fleet: Fleet, checkpoint_mode: str) -> float:
     """Start one checkpoint while the page writer plans, and return the seconds that the next save takes."""
     with start_sync(fleet, "b") as process, ThreadPoolExecutor(1) as executor:
-        while process.poll() is None and not is_page_writer_active(fleet, "b"):
+        while not is_page_writer_active(fleet, "b"):
+            if process.poll() is not None:
+                raise SetupError("the sync ended before the page writer was seen")
             time.sleep(0.002)
         time.sleep(0.03)
         checkpoint = executor.submit(run_checkpoint, fleet, checkpoint_mode)
