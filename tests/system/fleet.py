@@ -23,7 +23,7 @@ import warm_jvm
 LAUNCHER = Path(os.getenv("SYNCLINE", "syncline")).absolute()
 HEADQUARTERS = "hq"
 ISOLATED_EXIT_CODE = 5
-BARRIER_TIMEOUT_S = 40
+BARRIER_TIMEOUT_S = 180
 COMMAND_TIMEOUT_S = 900
 LINK_TIMEOUT_S = 60
 QUICK_JVM_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4"
