@@ -14,6 +14,7 @@ import io.syncline.pages.file.PageWriteAbortedException;
 import io.syncline.pages.sort.SortSpace;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,10 +31,14 @@ final class IndexStream {
   private static final long MAX_DUPLICATE_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 32;
   private static final int DUPLICATE_OVERHEAD = 200;
 
-  final IndexLayout layout;
+  IndexLayout layout;
   final PlannedTree tree;
   final boolean isEnforcing;
   private final EditSet edits;
+
+  /** Entries that a client has stored in other overflow pages, as REINDEX does. */
+  private final EditSet movedEntries;
+
   private final boolean checksUniqueness;
 
   /** The records of unique fields that several entries had when they were last checked. */
@@ -79,6 +84,25 @@ final class IndexStream {
     }
   }
 
+  /** Gives a planned entry overflow pages of its own. */
+  private static final class EntryCopier implements EntryResolver {
+    private byte[] payload = new byte[0];
+
+    @Override
+    public int resolveEntry(EditCursor edit, byte @Nullable [] stored, int offset, int size) {
+      if (stored == null) {
+        return KEEP;
+      }
+      payload = Arrays.copyOfRange(stored, offset, offset + size);
+      return size;
+    }
+
+    @Override
+    public byte[] getPayload() {
+      return payload;
+    }
+  }
+
   /** The index of the table's key needs no check of uniqueness, because each key is looked up. */
   IndexStream(IndexLayout layout, boolean isKeyIndex, PlannedPages pages, SortSpace space) {
     this.layout = layout;
@@ -87,6 +111,7 @@ final class IndexStream {
             pages, layout.rootPageNumber(), layout.keyOrder(), layout.fieldSlots().length);
     isEnforcing = EnforcingIndexSql.isEnforcingIndex(layout.name());
     edits = tree.createEditSet(space);
+    movedEntries = tree.createEditSet(space);
     checksUniqueness = layout.uniqueFieldCount() > 0 && !isKeyIndex;
   }
 
@@ -98,14 +123,20 @@ final class IndexStream {
     return !edits.isEmpty();
   }
 
-  /** During a rebase, adds the changes of clients after the edits that revert their rows. */
-  void addClientEdits(int bufferSize) {
+  /** During a rebase, applies the edits that revert rows, and then the changes of clients. */
+  void followClients(int bufferSize) {
     if (hasEdits() && !tree.isDetached()) {
       throw layout.createMismatchError();
     }
-    try (Writer writer = openWriter(bufferSize)) {
+    SearchKey key = new SearchKey();
+    try (Writer writer = openWriter(bufferSize);
+        EditSet.Writer movedWriter = movedEntries.openWriter(bufferSize)) {
       tree.visitChanges(
           (rowid, oldEntry, newEntry) -> {
+            if (oldEntry != null && Arrays.equals(oldEntry, newEntry)) {
+              movedWriter.addEdit(key.setRecord(oldEntry, oldEntry.length), oldEntry, 0);
+              return;
+            }
             if (oldEntry != null) {
               writer.addEdit(false, oldEntry, oldEntry.length);
             }
@@ -114,6 +145,9 @@ final class IndexStream {
             }
           });
     }
+    applyEdits();
+    tree.applyEdits(movedEntries, EntryCopier::new);
+    movedEntries.close();
   }
 
   void applyEdits() {
@@ -125,6 +159,7 @@ final class IndexStream {
   }
 
   void discardEdits() {
+    movedEntries.close();
     edits.close();
   }
 

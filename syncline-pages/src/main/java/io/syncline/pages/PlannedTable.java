@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The planned B-trees of one table and its indexes. Used by one task at a time. */
 final class PlannedTable {
-  final TableLayout layout;
+  TableLayout layout;
   final StreamContext context;
   final PlannedTree rows;
   final List<IndexStream> indexes = new ArrayList<>();
@@ -50,6 +50,18 @@ final class PlannedTable {
     rowidIndex = keyIndex;
   }
 
+  /** {@code newLayout} may differ only in the predicates of indexes. */
+  void replaceLayout(TableLayout newLayout) {
+    layout = newLayout;
+    for (IndexStream index : indexes) {
+      index.layout =
+          newLayout.indexes.stream()
+              .filter(other -> other.name().equals(index.layout.name()))
+              .findFirst()
+              .orElseThrow();
+    }
+  }
+
   /** Replaces the planned row of each key with the result of its operation on the snapshot's. */
   void applyOperations(EditSet operations, List<Source> sources) {
     boolean isDetached = rows.isDetached();
@@ -63,10 +75,6 @@ final class PlannedTable {
               new OperationResolver(
                   this, sources, isDetached ? rows.openSnapshotCursor() : null, context.tasks()));
     }
-    applyIndexEdits();
-  }
-
-  void applyIndexEdits() {
     context
         .tasks()
         .runEach(indexes.stream().filter(IndexStream::hasEdits).toList(), IndexStream::applyEdits);

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** The layouts of the tables under one schema cookie, loaded on first use. Thread-safe. */
 final class SchemaLayouts implements AutoCloseable {
@@ -46,6 +48,18 @@ final class SchemaLayouts implements AutoCloseable {
                 TableDescriber.describeTable(getSchemaRows(), tableName),
                 keyColumnNames,
                 converter));
+  }
+
+  /** Returns a table and its indexes, without the SQL of those in {@code ignoredIndexNames}. */
+  Set<SchemaRow> listDefinitions(String tableName, Set<String> ignoredIndexNames) {
+    return getSchemaRows().values().stream()
+        .filter(row -> SqlText.isSameName(row.tableName(), tableName))
+        .map(
+            row ->
+                ignoredIndexNames.contains(row.name())
+                    ? new SchemaRow(row.name(), row.rootPageNumber(), "", row.tableName())
+                    : row)
+        .collect(Collectors.toSet());
   }
 
   private Map<String, SchemaRow> getSchemaRows() {

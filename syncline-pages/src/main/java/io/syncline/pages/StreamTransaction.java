@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,7 +51,9 @@ public final class StreamTransaction implements PageTransaction {
   /** Whether the planned pages are lost or unusable, so that all operations must be repeated. */
   private boolean isPlanLost;
 
+  private int restartCount;
   private boolean expectsSchemaChange;
+  private Map<String, List<List<Value>>> exemptedKeys = Map.of();
   private List<Long> sequenceRowids = List.of();
 
   StreamTransaction(TransactionScope scope, SortSpace space, int bufferSize) {
@@ -186,6 +189,11 @@ public final class StreamTransaction implements PageTransaction {
     return stream == null ? 0 : stream.getTable().getRowCountChange();
   }
 
+  /** Returns how often all pages were written again, because of lost frames or a new schema. */
+  public int getRestartCount() {
+    return restartCount;
+  }
+
   /** Waits for the rows, and returns by index name the keys that enforcing indexes must exempt. */
   public Map<String, List<List<Value>>> findDuplicateKeys() {
     Map<String, List<List<Value>>> keysByIndexName = new TreeMap<>();
@@ -205,12 +213,23 @@ public final class StreamTransaction implements PageTransaction {
   }
 
   /**
-   * Lets the next {@link #commit} start on a changed schema, such as one with new exemptions. It
-   * then writes all pages again. Its caller must check that the operations still suit the schema.
+   * Lets the next {@link #commit} start on a changed schema. If a written table or one of its
+   * indexes has changed, it writes all pages again. The caller checks that its operations suit the
+   * schema.
    */
   public void acceptSchemaChange() {
+    acceptExemptions(Map.of());
+  }
+
+  /**
+   * Like {@link #acceptSchemaChange}, but repeats only the rows with {@code keysByIndexName} for a
+   * change of those indexes. <b>Their new definitions must select all other rows as the old ones
+   * did</b>, or the commit corrupts them.
+   */
+  public void acceptExemptions(Map<String, List<List<Value>>> keysByIndexName) {
     store.acceptSchemaChange();
     expectsSchemaChange = true;
+    exemptedKeys = keysByIndexName;
   }
 
   /**
@@ -242,9 +261,15 @@ public final class StreamTransaction implements PageTransaction {
   private void beginRebase() {
     clientPages = store.getClientPages();
     if (store.getSchemaCookie() != layouts.getSchemaCookie()) {
+      SchemaLayouts oldLayouts = layouts;
       layouts = new SchemaLayouts(layouts.getConnection(), store.getSchemaCookie());
       laterLayouts.add(layouts);
-      isPlanLost = true;
+      Set<String> indexNames = exemptedKeys.keySet();
+      for (String name : streams.keySet()) {
+        isPlanLost |=
+            !callWithAborts(() -> layouts.listDefinitions(name, indexNames))
+                .equals(oldLayouts.listDefinitions(name, indexNames));
+      }
     }
     if (isPlanLost || store.isRestaged()) {
       restartPlan();
@@ -284,11 +309,16 @@ public final class StreamTransaction implements PageTransaction {
         tryRunTask(
             () -> {
               if (pages.startRebase(changedPages)) {
-                context.tasks().runEach(List.copyOf(streams.values()), TableStream::followClients);
+                context
+                    .tasks()
+                    .runEach(
+                        List.copyOf(streams.values()),
+                        stream -> stream.followClients(layouts, exemptedKeys));
                 pages.finishRebase();
                 isUsable.set(true);
               }
             });
+    exemptedKeys = Map.of();
     if (hasFrames && !isUsable.get()) {
       restartPlan();
     }
@@ -314,6 +344,7 @@ public final class StreamTransaction implements PageTransaction {
     hasReservedPages.set(false);
     clientPages = null;
     isPlanLost = false;
+    restartCount++;
     pages = new PlannedPages(store, context.tasks(), context.space());
     for (TableStream stream : streams.values()) {
       callWithAborts(

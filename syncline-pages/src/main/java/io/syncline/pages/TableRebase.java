@@ -1,5 +1,6 @@
 package io.syncline.pages;
 
+import io.syncline.core.value.Value;
 import io.syncline.pages.btree.EditCursor;
 import io.syncline.pages.btree.EditSet;
 import io.syncline.pages.btree.EntryCursor;
@@ -8,6 +9,7 @@ import io.syncline.pages.btree.RecordBuilder;
 import io.syncline.pages.btree.RecordReader;
 import io.syncline.pages.btree.SearchKey;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ final class TableRebase {
   private final EditSet.Writer keyWriter;
   private final EntryCursor plannedRows;
   private final @Nullable RowidLookup plannedRowids;
+  private final @Nullable RowidLookup storedRowids;
   private final StoredRow row;
   private final RecordBuilder builder = new RecordBuilder();
   private final SearchKey key = new SearchKey();
@@ -66,9 +69,14 @@ final class TableRebase {
     }
   }
 
-  /** Adds the keys of the reverted rows to {@code keys}. Call it from a task. */
-  static void revertChangedRows(PlannedTable table, EditSet keys) {
-    new TableRebase(table, keys).revertRows();
+  /**
+   * Also reverts the rows with {@code otherKeys}, and adds the keys of all reverted rows to {@code
+   * keys}. Call it from a task.
+   */
+  static void revertChangedRows(PlannedTable table, List<List<Value>> otherKeys, EditSet keys) {
+    TableRebase rebase = new TableRebase(table, keys);
+    otherKeys.forEach(rebase::addRow);
+    rebase.revertRows();
   }
 
   private TableRebase(PlannedTable table, EditSet keys) {
@@ -81,6 +89,8 @@ final class TableRebase {
     IndexStream index = table.rowidIndex;
     plannedRowids =
         index == null ? null : new RowidLookup(index.layout, index.tree.openPlannedCursor());
+    storedRowids =
+        index == null ? null : new RowidLookup(index.layout, index.tree.openSnapshotCursor());
     row = new StoredRow(layout);
   }
 
@@ -94,8 +104,18 @@ final class TableRebase {
     try (revertedRows) {
       table.rows.applyEdits(revertedRows, Resolver::new);
     }
-    table.indexes.forEach(index -> index.addClientEdits(table.context.bufferSize()));
-    table.applyIndexEdits();
+    StreamContext context = table.context;
+    context.tasks().runEach(table.indexes, index -> index.followClients(context.bufferSize()));
+  }
+
+  private void addRow(List<Value> keyValues) {
+    keyWriter.addEdit(layout.encodeKey(keyValues, builder, key), NO_OPERATION, 0);
+    if (plannedRowids == null || plannedRowids.tryLoadRowid(key)) {
+      rowWriter.addEdit(key, NO_OPERATION, 0);
+    }
+    if (storedRowids != null && storedRowids.tryLoadRowid(key)) {
+      rowWriter.addEdit(key, NO_OPERATION, 0);
+    }
   }
 
   private void addChangedRow(long rowid, byte @Nullable [] oldRecord, byte @Nullable [] newRecord) {

@@ -1,11 +1,13 @@
 package io.syncline.pages;
 
+import io.syncline.core.value.Value;
 import io.syncline.pages.OperationResolver.Source;
 import io.syncline.pages.btree.EditSet;
 import io.syncline.pages.btree.PlannedPages;
 import io.syncline.pages.file.PageWriteAbortedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The operations on one table, and its planned version. It keeps every operation, so that it can
@@ -104,12 +106,19 @@ final class TableStream {
   /**
    * During a rebase, takes over the rows that clients have changed, and queues their operations.
    */
-  void followClients() {
-    if (!table.rows.isDetached()) {
-      return;
+  void followClients(SchemaLayouts layouts, Map<String, List<List<Value>>> exemptedKeys) {
+    if (table.rows.isDetached()) {
+      revertRows(
+          table.layout.indexes.stream()
+              .flatMap(index -> exemptedKeys.getOrDefault(index.name(), List.of()).stream())
+              .toList());
     }
+    table.replaceLayout(layouts.getLayout(table.layout.name, keyColumnNames));
+  }
+
+  private void revertRows(List<List<Value>> otherKeys) {
     try (EditSet keys = createKeySet()) {
-      TableRebase.revertChangedRows(table, keys);
+      TableRebase.revertChangedRows(table, otherKeys, keys);
       EditSet repeated = createKeySet();
       try (EditSet.Writer writer = repeated.openWriter(context.bufferSize())) {
         appliedOperations.copyEdits(keys, writer);

@@ -18,6 +18,10 @@ class PausingProcess implements AutoCloseable {
                 "-XX:+UseSerialGC",
                 "-XX:-UsePerfData",
                 "-Dorg.sqlite.tmpdir=" + file.getParent(),
+                "-D"
+                    + StreamingWriter.PROPERTY
+                    + "="
+                    + Boolean.getBoolean(StreamingWriter.PROPERTY),
                 "-cp",
                 System.getProperty("java.class.path"),
                 mainClass.getName(),

@@ -137,6 +137,7 @@ public final class PlannedPages implements PageSource {
           .relocatePages(diffs.stream().map(TreeDiff::getTree).toList());
     }
     lostPages = new BitSet();
+    releasedPages = new PageMap();
     diffs.forEach(TreeDiff::clearChanges);
     previousSnapshot = store.retainSnapshot();
   }
