@@ -2,6 +2,7 @@ package io.syncline.sync.wire;
 
 import com.google.protobuf.ByteString;
 import io.syncline.core.batch.PartitionGroup;
+import io.syncline.core.codec.Hash;
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamHead;
@@ -12,6 +13,7 @@ import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.Fetch;
 import io.syncline.sync.protocol.wire.FetchInterval;
 import io.syncline.sync.protocol.wire.Vector;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -130,7 +132,18 @@ public final class VectorCodec {
     ByteString checkpoint = compact.getCheckpoint();
     VersionVector explicit = decodeVector(compact.getExplicit());
     return checkpoint.isEmpty()
-        || Arrays.equals(checkpoint.toByteArray(), own.digestOlderStreams(explicit).toBytes());
+        || Arrays.equals(
+            checkpoint.toByteArray(),
+            checkpoint.size() == Hash.BYTE_COUNT
+                ? hashVersion3Entries(own.selectOlderStreams(explicit))
+                : own.digestOlderStreams(explicit).toBytes());
+  }
+
+  /** Returns the checkpoint that protocol version 3 sends for {@code closed}. */
+  private static byte[] hashVersion3Entries(VersionVector closed) {
+    ByteBuffer content = ByteBuffer.allocate(closed.size() * 2 * Long.BYTES);
+    closed.forEach((streamId, offset) -> content.putLong(streamId).putLong(offset));
+    return Hash.compute(content.array()).toBytes();
   }
 
   /** Expands a checkpoint with the receiver's own vector; empty if their closed streams differ. */
