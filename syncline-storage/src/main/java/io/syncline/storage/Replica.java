@@ -34,6 +34,9 @@ import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.conflict.ConcurrentDeletes;
 import io.syncline.storage.conflict.UnexaminedPeriod;
 import io.syncline.storage.drift.SealBlockerDetector;
+import io.syncline.storage.feed.CatchUpState;
+import io.syncline.storage.feed.FeedReader;
+import io.syncline.storage.feed.FeedStore;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.integrity.Differences;
 import io.syncline.storage.integrity.FileWarnings;
@@ -190,6 +193,7 @@ public final class Replica implements AutoCloseable {
                         new Differences(database).clear();
                         UnexaminedPeriod.recordNewReplica(database, siteId, clock.getEpochMillis());
                         FileWarnings.recordNewCopy(database, clock.getEpochMillis());
+                        CatchUpState.startCatchUp(database);
                         outbox.recordReceivedClock(MergeStores.readMaxClock(database));
                       }));
         });
@@ -301,6 +305,27 @@ public final class Replica implements AutoCloseable {
     return new Quarantine(database, schema, clock);
   }
 
+  public FeedStore getFeeds() {
+    return new FeedStore(schema.getSiteContext());
+  }
+
+  /** Reads the feed {@code name} after {@code cursor}, or if that is null its acknowledged one. */
+  public FeedReader openFeedReader(String name, @Nullable String cursor) {
+    return new FeedReader(
+        schema.getSiteContext(),
+        name,
+        cursor,
+        () -> {
+          List<ValidationError> drift = schema.findDrift();
+          if (!drift.isEmpty()) {
+            throw new SynclineException(
+                Text.format(
+                    "cannot read feed %s: the schema was changed outside a migration: %s",
+                    name, drift.get(0)));
+          }
+        });
+  }
+
   public WriteHistory getWriteHistory() {
     return new WriteHistory(database, schema.getCatalog());
   }
@@ -346,9 +371,12 @@ public final class Replica implements AutoCloseable {
     if (outbox.isEmpty() || findSealObstacle().isPresent()) {
       return List.of();
     }
-    return new OldApplication(database)
-        .restoreAndSeal(
-            schema.getCatalog(), columnCheck -> sealCheckedEdits(clockCheck, columnCheck));
+    List<BatchHeader> headers =
+        new OldApplication(database)
+            .restoreAndSeal(
+                schema.getCatalog(), columnCheck -> sealCheckedEdits(clockCheck, columnCheck));
+    deleteExpiredRows();
+    return headers;
   }
 
   private List<BatchHeader> sealCheckedEdits(Runnable clockCheck, Runnable columnCheck) {
@@ -465,6 +493,7 @@ public final class Replica implements AutoCloseable {
     MergeResult result =
         changeReporter.callAndReport(() -> getMerger().mergeBatches(batches, start, streamOffsets));
     resolveConcurrentDeletes();
+    deleteExpiredRows();
     indexMonitor.deferScan();
     forwardRekeyedEdits(result);
     return result;
@@ -474,6 +503,10 @@ public final class Replica implements AutoCloseable {
     if (!new RekeyedRows(database).isEmpty()) {
       result.addResult(changeReporter.callAndReport(() -> getRepairer().forwardRekeyedEdits()));
     }
+  }
+
+  private void deleteExpiredRows() {
+    ReplicaComponents.ALL.forEach(component -> component.deleteExpiredRows(database));
   }
 
   private void resolveConcurrentDeletes() {
@@ -494,6 +527,7 @@ public final class Replica implements AutoCloseable {
             : changeReporter.callAndReport(() -> getMerger().replayBatches());
     if (result.hasProgress()) {
       resolveConcurrentDeletes();
+      deleteExpiredRows();
     }
     indexMonitor.scanIfDue();
     forwardRekeyedEdits(result);
@@ -724,6 +758,8 @@ public final class Replica implements AutoCloseable {
     database.runInTransaction(
         () -> {
           FileWarnings.recordNewCopy(database, clock.getEpochMillis());
+          CatchUpState.startCatchUp(database);
+          ReplicaComponents.finishRecovery(schema.getSiteContext());
           if (siteId == Migration.AUTHOR_SITE_ID) {
             new ShadowInputs(database).recordRestore(clock.getEpochMillis());
           }

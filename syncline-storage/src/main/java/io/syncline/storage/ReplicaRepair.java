@@ -154,6 +154,10 @@ public final class ReplicaRepair {
                     + object.name
                     + (object.isTable() ? " without rows" : ""));
       }
+      if (missingObjects.stream().anyMatch(InternalObject::isTable)) {
+        database.runInTransaction(
+            () -> ReplicaComponents.finishRecovery(replica.getSchema().getSiteContext()));
+      }
       steps.accept(repair);
       while (replica.replayBatches().hasProgress()) {
         // A batch that failed is tried again once the schema has changed.

@@ -1,5 +1,6 @@
 package io.syncline.storage.component;
 
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
 import io.syncline.pages.sqlite.Database;
@@ -25,6 +26,9 @@ public interface MergeObserver {
 
   /** Receives {@code rows}, which have only the cells of dropped columns or of a dropped table. */
   default void observeDroppedValues(Table table, List<RowState> rows, MergeOutput output) {}
+
+  /** Receives a row that a content comparison writes, without a {@link RowObserver}. */
+  default void observeRepairedRow(Table table, RowKey key, MergeOutput output) {}
 
   /**
    * Runs under the write lock after the last row. {@code database} shows every earlier commit. If

@@ -1,6 +1,8 @@
 package io.syncline.storage.component;
 
 import io.syncline.core.batch.Batch;
+import io.syncline.core.schema.Catalog;
+import io.syncline.core.schema.Table;
 import io.syncline.pages.sqlite.Database;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +31,24 @@ public interface ReplicaComponent {
 
   /** Runs before salvage copies the tables of {@code source}, an earlier file of the same site. */
   default void prepareSalvage(Database source, Database target) {}
+
+  /** Runs after the file was restored or salvaged, or a repair has created a dropped table. */
+  default void finishRecovery(SiteContext site) {}
+
+  /** Runs in the transaction that migrates the tables from {@code previous} to {@code catalog}. */
+  default void recordMigration(
+      Database database, Catalog previous, Catalog catalog, long nowMillis) {}
+
+  /** Runs in a transaction that can change any row of {@code tables}, without an observer. */
+  default void recordReset(SiteContext site, List<Table> tables, ResetCause cause) {}
+
+  /**
+   * Runs in a seal's transaction, before the outbox loses its records up to {@code lastSequence}.
+   */
+  default void prepareSeal(SiteContext site, long lastSequence) {}
+
+  /** Runs outside a transaction after a merge or seal, and deletes rows in short transactions. */
+  default void deleteExpiredRows(Database database) {}
 
   /** Returns the observer of one commit's rows, or empty if the site needs none. */
   Optional<MergeObserver> createObserver(MergeScope scope);

@@ -12,6 +12,7 @@ import io.syncline.pages.sqlite.StorageException;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.CapturedNames;
 import io.syncline.storage.capture.UniqueEnforcement;
+import io.syncline.storage.component.ResetCause;
 import io.syncline.storage.drift.TableRestoration.Loss;
 import io.syncline.storage.migration.BrokenLocalObjects;
 import io.syncline.storage.migration.RepairReport;
@@ -20,6 +21,7 @@ import io.syncline.storage.migration.SchemaInspection;
 import io.syncline.storage.migration.step.StepRunner;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxEditor;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.row.UnsealedRows;
 import io.syncline.storage.schema.MaskedIndexes;
 import io.syncline.storage.schema.SchemaBaseline;
@@ -155,6 +157,7 @@ public final class SchemaRepair {
         createContext(reference, new OutboxWriteRemover(database, catalog));
     List<SchemaObject> triggers = dropTriggers(catalog);
     tables.forEach(table -> writer.accept(context, table));
+    ReplicaComponents.recordReset(schema.getSiteContext(), tables, ResetCause.REPAIR);
     new PartitionStore(database).checkRows(tables);
     triggers.forEach(trigger -> database.executeScript(trigger.sql()));
     schema.getRunner().reinstallCapture(catalog);
@@ -310,6 +313,8 @@ public final class SchemaRepair {
     localTriggers.forEach(trigger -> database.executeScript(trigger.sql()));
     schema.getRunner().installCapture(catalog);
     recordBaseline(publishedObjects);
+    ReplicaComponents.recordReset(
+        schema.getSiteContext(), catalog.getLiveTables(), ResetCause.REPAIR);
     gapTables.forEach(name -> new BrokenLocalObjects(schema).rebuildSearchIndexes(name, report));
     report.actions().add("reinstalled capture");
   }

@@ -126,6 +126,7 @@ public final class ChangeWriter implements AutoCloseable {
     if (operation != null) {
       try (TableWriter writer = createTableWriter(table)) {
         listener.onRowDifference(table, operation, writer);
+        getObserver().observeRepairedRow(table, key, output);
         if (!writer.writeRow(RowState.ofUpdate(key, operation.cells()), operation)) {
           throw new ApplyException(
               Text.format(

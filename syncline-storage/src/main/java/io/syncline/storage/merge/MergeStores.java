@@ -90,7 +90,7 @@ public final class MergeStores {
     awaited = new AwaitedWrites(database);
     dropped = new DroppedValues(database);
     missed = new MissedEditStore(database, siteId, clock);
-    site = new SiteContext(database, siteId, clock, schema);
+    site = schema.getSiteContext();
     metadata = new Metadata(database);
   }
 

@@ -10,6 +10,7 @@ import io.syncline.pages.sqlite.SchemaTable;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.migration.step.StepRunner;
 import io.syncline.storage.outbox.Outbox;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.schema.MaskedIndexes;
 import io.syncline.storage.schema.ReferenceRules;
 import io.syncline.storage.schema.SchemaBaseline;
@@ -23,6 +24,7 @@ public final class MigrationRunner {
 
   private final Database database;
   private final int siteId;
+  private final Clock clock;
   private final Outbox outbox;
   private final SchemaBaseline baseline;
   private final OnlineMigrator onlineMigrator;
@@ -32,6 +34,7 @@ public final class MigrationRunner {
   MigrationRunner(Database database, int siteId, Clock clock) {
     this.database = database;
     this.siteId = siteId;
+    this.clock = clock;
     this.outbox = new Outbox(database, siteId, clock);
     this.stagedEdits = new StagedEdits(database);
     this.baseline = new SchemaBaseline(database);
@@ -79,6 +82,9 @@ public final class MigrationRunner {
     outbox.reconcileRows(previous);
     Catalog catalog = migrations.get(migrations.size() - 1).getCatalog();
     outbox.recordSchemaVersion(catalog.getVersion());
+    ReplicaComponents.ALL.forEach(
+        component ->
+            component.recordMigration(database, previous, catalog, clock.getEpochMillis()));
     boolean hasStagedEdits = stagedEdits.hasEdits(migrations.get(0));
     boolean isAlreadyInstalled = isAlreadyInstalled(migrations.get(0));
     if (isAlreadyInstalled) {

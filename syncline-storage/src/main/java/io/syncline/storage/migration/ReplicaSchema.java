@@ -11,6 +11,7 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.capture.Capture;
 import io.syncline.storage.capture.KeyCounters;
+import io.syncline.storage.component.SiteContext;
 import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.schema.SchemaBaseline;
 import java.nio.file.Path;
@@ -92,6 +93,10 @@ public final class ReplicaSchema implements SchemaHistory {
   @Override
   public Optional<Migration> findMigration(int version) {
     return store.findMigration(version);
+  }
+
+  public SiteContext getSiteContext() {
+    return new SiteContext(database, getSiteId(), getClock(), this);
   }
 
   /** Returns every known migration in version order. */

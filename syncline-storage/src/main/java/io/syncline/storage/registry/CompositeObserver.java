@@ -1,5 +1,6 @@
 package io.syncline.storage.registry;
 
+import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -50,6 +51,11 @@ record CompositeObserver(List<MergeObserver> observers) implements MergeObserver
   @Override
   public void observeDroppedValues(Table table, List<RowState> rows, MergeOutput output) {
     observers.forEach(observer -> observer.observeDroppedValues(table, rows, output));
+  }
+
+  @Override
+  public void observeRepairedRow(Table table, RowKey key, MergeOutput output) {
+    observers.forEach(observer -> observer.observeRepairedRow(table, key, output));
   }
 
   @Override

@@ -1,19 +1,23 @@
 package io.syncline.storage.registry;
 
+import io.syncline.core.schema.Table;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.LateEditComponent;
 import io.syncline.storage.component.ComponentTable;
 import io.syncline.storage.component.MergeObserver;
 import io.syncline.storage.component.MergeScope;
 import io.syncline.storage.component.ReplicaComponent;
+import io.syncline.storage.component.ResetCause;
+import io.syncline.storage.component.SiteContext;
 import io.syncline.storage.conflict.ConflictComponent;
+import io.syncline.storage.feed.FeedComponent;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The components of every replica. A new feature adds its package, and one entry here. */
 public final class ReplicaComponents {
   public static final List<ReplicaComponent> ALL =
-      List.of(new LateEditComponent(), new ConflictComponent());
+      List.of(new LateEditComponent(), new ConflictComponent(), new FeedComponent());
 
   private ReplicaComponents() {}
 
@@ -36,6 +40,14 @@ public final class ReplicaComponents {
     listTableNames(ComponentTable.Policy.OMITTED_FROM_SNAPSHOT)
         .forEach(name -> snapshot.execute("DELETE FROM " + name));
     ALL.forEach(component -> component.clearSiteState(snapshot));
+  }
+
+  public static void recordReset(SiteContext site, List<Table> tables, ResetCause cause) {
+    ALL.forEach(component -> component.recordReset(site, tables, cause));
+  }
+
+  public static void finishRecovery(SiteContext site) {
+    ALL.forEach(component -> component.finishRecovery(site));
   }
 
   /** Returns one observer for all components. */

@@ -8,6 +8,7 @@ import io.syncline.storage.batch.LateEditQueue;
 import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.Conflicts;
+import io.syncline.storage.feed.CatchUpState;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 
@@ -50,7 +51,8 @@ public final class StateViews {
           (SELECT nullif(value, '') FROM _syncline_meta WHERE name = 'sync_problem') AS sync_problem,
                   datetime((nullif(%5$s, 0) >> 16) / 1000, 'unixepoch') AS collected_before_time,
                   %6$s AS collection_obstacle,
-          %7$s AS uncorrected_edit_count
+          %7$s AS uncorrected_edit_count,
+          %10$s AS is_caught_up
         FROM _syncline_schema_state AS state LEFT JOIN _syncline_clock_refusal AS refusal;
 
         DROP VIEW IF EXISTS syncline_quarantine;
@@ -70,6 +72,7 @@ public final class StateViews {
                 Collector.OBSTACLE_SQL,
                 LateEditQueue.WAITING_EDIT_COUNT_SQL,
                 DroppedValues.VALUE_COUNT_SQL,
-                Conflicts.LISTED_SQL)));
+                Conflicts.LISTED_SQL,
+                CatchUpState.IS_CAUGHT_UP_SQL)));
   }
 }

@@ -42,13 +42,17 @@ public final class TableRows implements AutoCloseable {
     this.database = database;
     this.table = table;
     tableName = "main." + SqlText.quoteIdentifier(table.getName());
-    keyCondition =
-        " WHERE "
-            + joinColumns(
-                table.getKeyColumns(),
-                column -> quoteName(column) + " = ? COLLATE " + column.keyCollation(),
-                " AND ");
+    keyCondition = formatKeyCondition(table);
     keyOnlyColumns = table.hasAmbiguousKey() ? List.of() : table.getKeyColumns();
+  }
+
+  /** Returns a WHERE clause with one parameter for each key column of {@code table}. */
+  public static String formatKeyCondition(Table table) {
+    return " WHERE "
+        + joinColumns(
+            table.getKeyColumns(),
+            column -> quoteName(column) + " = ? COLLATE " + column.keyCollation(),
+            " AND ");
   }
 
   /** Reads the row's pages, but does not copy its values to the heap. */

@@ -146,7 +146,9 @@ record ReadableCopy(Path sourceFile, int sourceVersion, Replica replica, Set<Str
   private static void completeRequiredTables(
       Database template, Database copy, Set<String> damagedTables) {
     boolean isFormatVersion1 = !BodyStore.hasParity(copy);
-    if (damagedTables.contains(SCHEMA_TABLE)) {
+    // Damaged metadata gets the template's format version, so no upgrade would add newer tables.
+    if (damagedTables.contains(SCHEMA_TABLE)
+        || (damagedTables.contains("_syncline_meta") && !isFormatVersion1)) {
       for (SchemaObject object : SchemaObject.readAll(template)) {
         if (object.tableName().startsWith("_syncline_")
             && !object.tableName().startsWith("_syncline_capture_")

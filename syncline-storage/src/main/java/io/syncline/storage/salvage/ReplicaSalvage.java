@@ -201,6 +201,7 @@ public final class ReplicaSalvage {
     Stream.concat(ReplicaComponents.listTables().stream(), SITE_TABLES.stream())
         .sorted(Comparator.comparing(ComponentTable::name))
         .forEach(this::copySiteTable);
+    target.runWithoutFsync(() -> ReplicaComponents.finishRecovery(targetSchema.getSiteContext()));
     if (copy.hasAllRowClocks()
         && !copy.isAnyDamaged(ConflictComponent.CONFLICT_TABLE.name(), "_syncline_chain")) {
       SalvageReport.tryStep(

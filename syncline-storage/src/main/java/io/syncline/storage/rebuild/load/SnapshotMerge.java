@@ -20,6 +20,7 @@ import io.syncline.storage.batch.QuarantinedBatchStore;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.collection.Collector;
+import io.syncline.storage.component.ResetCause;
 import io.syncline.storage.conflict.CompletenessWatermark;
 import io.syncline.storage.conflict.ConflictComponent;
 import io.syncline.storage.conflict.Conflicts;
@@ -33,6 +34,7 @@ import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.MergeStores;
 import io.syncline.storage.merge.MergeTransaction;
 import io.syncline.storage.merge.TableChanges;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.TableRows;
@@ -141,6 +143,7 @@ final class SnapshotMerge {
    */
   void joinTables(List<Table> snapshotTables, List<Table> copiedTables) {
     stores.missed.checkSnapshot(snapshot, snapshotTables, stores.schema);
+    ReplicaComponents.recordReset(stores.site, copiedTables, ResetCause.SNAPSHOT);
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       writer.enableSnapshotMode();
       writer.setListener(result);
@@ -203,6 +206,7 @@ final class SnapshotMerge {
         stores.applied.selectUnapplied(sealedBatches.listBatches(0, Integer.MAX_VALUE));
     collector.prepareReplacement(snapshot, ownBatches);
     tableReplacement.run();
+    ReplicaComponents.recordReset(stores.site, catalog.getLiveTables(), ResetCause.SNAPSHOT);
     // A staged snapshot has merged the site's own batches, and listed their lost writes.
     List.of(ConflictComponent.CONFLICT_TABLE.name(), "_syncline_pending_update")
         .forEach(this::copyMissingRows);
