@@ -8,6 +8,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.UnverifiedBatches;
 import io.syncline.storage.capture.Violations;
+import io.syncline.storage.feed.CatchUpState;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.RoundRecords;
 import io.syncline.sync.site.Site;
@@ -59,6 +60,8 @@ public final class DepotAdminSource implements AdminSource {
           Instant.ofEpochMilli(clock.getEpochMillis() - stats.clockLeadMillis()),
           stats,
           replica.getStatus(),
+          CatchUpState.isCaughtUp(replica.getDatabase()),
+          replica.getFeeds().listFeeds(),
           new QuarantineReports(site, replica).listGroupsWithoutRowData(),
           new UnverifiedBatches(replica.getDatabase())
               .listAuthorIds().stream().map(new SiteNames(site)::getName).toList(),

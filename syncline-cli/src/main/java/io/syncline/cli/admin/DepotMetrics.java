@@ -10,6 +10,8 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.syncline.storage.feed.FeedStatus;
+import io.syncline.storage.feed.ReloadReason;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.DepotStats.Counters;
 import java.nio.file.Path;
@@ -33,6 +35,12 @@ final class DepotMetrics {
   private final MultiGauge health =
       registerMultiGauge(
           "fleet.health.failures", "Sites or constraints that fail a check of the admin page");
+  private final MultiGauge feedLag =
+      registerMultiGauge("feed.lag.seconds", "Age of a feed's oldest unacknowledged change");
+  private final MultiGauge feedKeys =
+      registerMultiGauge("feed.pending.keys", "Changed keys after a feed's acknowledged cursor");
+  private final MultiGauge feedReloads =
+      registerMultiGauge("feed.last.reload.seconds", "Unix time of a feed's last reload");
   private DepotObservation observation;
 
   DepotMetrics(Path siteDirectory, DepotObservation firstObservation) {
@@ -61,7 +69,28 @@ final class DepotMetrics {
       failuresByCheck.put(FleetHealth.CONSTRAINT_CHECK_NAME, Double.NaN);
     }
     replaceRows(health, "check", failuresByCheck);
+    replaceFeedRows();
     return registry.scrape();
+  }
+
+  private void replaceFeedRows() {
+    Map<String, Number> lagByFeed = new TreeMap<>();
+    Map<String, Number> keyCountByFeed = new TreeMap<>();
+    List<MultiGauge.Row<?>> reloads = new ArrayList<>();
+    for (FeedStatus feed : observation.feeds()) {
+      lagByFeed.put(feed.name(), feed.lagMillis() / 1000.0);
+      keyCountByFeed.put(feed.name(), feed.pendingKeyCount());
+      ReloadReason reason = feed.lastReloadReason();
+      if (reason != null) {
+        reloads.add(
+            MultiGauge.Row.of(
+                Tags.of("feed", feed.name(), "reason", reason.getName()),
+                feed.lastReloadMillis() / 1000.0));
+      }
+    }
+    replaceRows(feedLag, "feed", lagByFeed);
+    replaceRows(feedKeys, "feed", keyCountByFeed);
+    feedReloads.register(reloads, /* overwrite= */ true);
   }
 
   private void registerGauges() {
@@ -70,6 +99,10 @@ final class DepotMetrics {
         "isolated",
         "1 while the depot reaches no other depot",
         state -> state.stats().isIsolated() ? 1 : 0);
+    addGauge(
+        "caught.up",
+        "0 from a join or restore until the depot has the fleet's edits",
+        state -> state.isCaughtUp() ? 1 : 0);
     addGauge(
         "problems",
         "Storage failures, overload and schema drift of this depot",

@@ -3,6 +3,7 @@ package io.syncline.cli.admin;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.storage.capture.Violations;
+import io.syncline.storage.feed.FeedStatus;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.RoundHistory;
@@ -31,6 +32,8 @@ record DepotObservation(
     Instant time,
     DepotStats stats,
     ReplicaStatus replica,
+    boolean isCaughtUp,
+    List<FeedStatus> feeds,
     List<Report> quarantineGroups,
     List<String> unverifiedAuthors,
     List<FleetMember> members,

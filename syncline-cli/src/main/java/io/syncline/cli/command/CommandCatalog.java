@@ -18,6 +18,7 @@ public final class CommandCatalog {
           "serve",
           "sync",
           "sql",
+          "feed",
           "pin",
           "unpin",
           "status",
@@ -57,6 +58,7 @@ public final class CommandCatalog {
       case "serve" -> new ServeCommand();
       case "sync" -> new SyncCommand();
       case "sql" -> new SqlCommand();
+      case "feed" -> new FeedCommand();
       case "pin" -> new PinCommand();
       case "unpin" -> new UnpinCommand();
       case "status" -> new StatusCommand();

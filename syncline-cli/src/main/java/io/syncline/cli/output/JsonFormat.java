@@ -39,12 +39,15 @@ public final class JsonFormat {
     }
   }
 
-  private static void writeValue(JsonGenerator generator, @Nullable Object value)
-      throws IOException {
+  static void writeValue(JsonGenerator generator, @Nullable Object value) throws IOException {
     if (value == null) {
       generator.writeNull();
+    } else if (value instanceof Value.IntegerValue integer) {
+      generator.writeNumber(integer.value());
     } else if (value instanceof Value stored) {
       writeValue(generator, stored.toObject());
+    } else if (value instanceof String text) {
+      generator.writeString(text);
     } else if (value instanceof Boolean flag) {
       generator.writeBoolean(flag);
     } else if (value instanceof Double real && real.isInfinite()) {

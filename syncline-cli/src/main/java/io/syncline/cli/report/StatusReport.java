@@ -18,6 +18,7 @@ import io.syncline.storage.capture.KeyGaps;
 import io.syncline.storage.collection.Collector;
 import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.conflict.UnexaminedPeriod;
+import io.syncline.storage.feed.CatchUpState;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.merge.WriterChoice;
 import io.syncline.storage.outbox.ClockRefusal;
@@ -88,6 +89,7 @@ public final class StatusReport {
                 "last_sync",
                 lastSync.map(sync -> Instant.ofEpochMilli(sync.epochMillis())).orElse(null))
             .addField("last_sync_depot", lastSync.map(LastSync::depotName).orElse(null))
+            .addField("is_caught_up", CatchUpState.isCaughtUp(replica.getDatabase()))
             .addField("sync_problem", problem.isEmpty() ? null : problem)
             .addField("migration_failure", replica.getSchema().getMigrationFailure().orElse(null))
             .addField(

@@ -69,6 +69,11 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
       description = "Run fleets with three regions, and change the devices' subscriptions.")
   boolean isPartitioned;
 
+  @Option(
+      names = "--feeds",
+      description = "Keep a mirror of each site from a feed, and compare it.")
+  boolean checksFeeds;
+
   @Mixin ScratchOption scratch = new ScratchOption();
 
   @Spec CommandSpec spec = CommandSpec.create();
@@ -105,6 +110,7 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
               directory,
               previousHome == null ? null : new PreviousRelease(previousHome),
               isPartitioned);
+      simulator.setChecksFeeds(checksFeeds);
       Callable<Object> task = Executors.callable(() -> runSeeds(simulator));
       for (Future<Object> worker : executor.invokeAll(Collections.nCopies(threadCount, task))) {
         worker.get();

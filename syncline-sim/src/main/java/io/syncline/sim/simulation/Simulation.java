@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation;
 
 import io.syncline.core.partition.Subscription;
+import io.syncline.sim.history.FeedChecker;
 import io.syncline.sim.simulation.check.HistoryRecorder;
 import io.syncline.sim.simulation.check.Violation;
 import io.syncline.sim.simulation.fault.Fault;
@@ -21,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.LogRecord;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One seed: random commits, rounds and faults, then a period without faults, then the checks. */
 final class Simulation implements SiteListener {
@@ -34,6 +36,7 @@ final class Simulation implements SiteListener {
   private final RunProfile profile;
   private final SimulatedFleet fleet;
   private final HistoryRecorder recorder;
+  private @Nullable FeedChecker feedChecker;
 
   Simulation(long seed, Path directory, boolean isPartitioned) {
     this.seed = seed;
@@ -41,6 +44,10 @@ final class Simulation implements SiteListener {
     profile = RunProfile.generateProfile(random, isPartitioned);
     fleet = new SimulatedFleet(directory, seed, profile.settings());
     recorder = new HistoryRecorder(fleet);
+  }
+
+  void enableFeeds() {
+    feedChecker = new FeedChecker(recorder.getHistory(), seed);
   }
 
   RunResult runAndCheck(FleetTemplates templates) {
@@ -90,6 +97,9 @@ final class Simulation implements SiteListener {
           MAX_STEP_DELAYS_MILLIS.get(random.nextInt(MAX_STEP_DELAYS_MILLIS.size()));
       fleet.getScheduler().runFor(random.nextInt(maxDelayMillis));
       injector.endFaults(FAULT_END_PROBABILITY);
+      if (feedChecker != null) {
+        feedChecker.checkRunningFleet(fleet.getSites());
+      }
     }
     long retentionMillis = profile.settings().retentionMillis();
     boolean truncatesLogs =
@@ -97,6 +107,9 @@ final class Simulation implements SiteListener {
             || retentionMillis < fleet.getScheduler().getEpochMillis() - startMillis;
     new Drain(fleet, recorder, injector, truncatesLogs).drainFleet();
     recorder.recordFinalState(injector.getMembers());
+    if (feedChecker != null) {
+      feedChecker.checkDrainedFleet(injector.getMembers());
+    }
     for (SimulatedSite site : injector.getMembers()) {
       if (site.hasReplica()) {
         ReferenceRow.findUnexpectedDifference(site.getReplica().getDatabase())

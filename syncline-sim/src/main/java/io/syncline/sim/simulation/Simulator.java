@@ -11,6 +11,7 @@ public final class Simulator {
   private final Path directory;
   private final FleetTemplates templates;
   private final AtomicLong runCount = new AtomicLong();
+  private boolean checksFeeds;
 
   /** The caller deletes {@code directory}. One in a RAM file system makes fsync free. */
   public Simulator(Path directory) {
@@ -26,11 +27,21 @@ public final class Simulator {
     templates = new FleetTemplates(directory, previousRelease, isPartitioned);
   }
 
+  /** Makes each site keep a mirror from a feed. Call it before the first seed. */
+  Simulator setChecksFeeds(boolean checksFeeds) {
+    this.checksFeeds = checksFeeds;
+    return this;
+  }
+
   /** Returns the same result for the same {@code seed} and code. */
   public RunResult runSeed(long seed) {
     Path runDirectory = directory.resolve("run-" + runCount.incrementAndGet());
     try {
-      return new Simulation(seed, runDirectory, templates.isPartitioned()).runAndCheck(templates);
+      Simulation simulation = new Simulation(seed, runDirectory, templates.isPartitioned());
+      if (checksFeeds) {
+        simulation.enableFeeds();
+      }
+      return simulation.runAndCheck(templates);
     } finally {
       DurableFiles.deleteRecursively(runDirectory);
     }

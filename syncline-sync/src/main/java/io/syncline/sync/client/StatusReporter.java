@@ -1,5 +1,6 @@
 package io.syncline.sync.client;
 
+import io.syncline.storage.feed.CatchUpState;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.report.SyncProblem;
@@ -137,6 +138,7 @@ final class StatusReporter {
                 CompletableFuture.allOf(
                     status.getProblem().isEmpty() ? storeLastSync() : reply,
                     storeProblem(status, isRoundEnd),
+                    finishCatchUp(),
                     deleteReplicatedData(replicated, !status.getProblem().isEmpty())))
         .thenApply(unused -> status);
   }
@@ -154,6 +156,14 @@ final class StatusReporter {
                 LOGGER.warn("{}", status.getProblem());
               }
             });
+  }
+
+  private CompletableFuture<Boolean> finishCatchUp() {
+    return isDepotIsolated.getAsBoolean() || !isPullMerged.getAsBoolean()
+        ? CompletableFuture.completedFuture(false)
+        : services
+            .getReplica()
+            .execute(replica -> CatchUpState.finishCatchUp(replica.getDatabase()));
   }
 
   private CompletableFuture<Boolean> storeLastSync() {

@@ -37,6 +37,7 @@ final class Readiness {
   private final ClockMonitor clockMonitor;
   private final Gossip gossip;
   private final GapRecovery gapRecovery;
+  private final CatchUpRecorder catchUpRecorder;
   private final List<CompletableFuture<Boolean>> readyWaiters = new ArrayList<>();
   private final List<CompletableFuture<Boolean>> clockCheckWaiters = new ArrayList<>();
   private @Nullable ClockSkewException recordedContradiction;
@@ -61,6 +62,7 @@ final class Readiness {
     this.clockMonitor = clockMonitor;
     this.gossip = gossip;
     this.gapRecovery = gapRecovery;
+    catchUpRecorder = new CatchUpRecorder(services);
   }
 
   /** Returns why the depot does not serve devices, or null if it does. */
@@ -140,6 +142,9 @@ final class Readiness {
       if (!gossip.isIsolated()) {
         depot.getLocalWriter().recordCatchUp();
       }
+    }
+    if (gossip.isCaughtUp() && !gossip.isIsolated() && !isCatchingUp()) {
+      catchUpRecorder.recordCompleteLog();
     }
     releaseDecidedWaiters();
   }
