@@ -32,7 +32,7 @@ final class HistoryRunner {
   private final Map<EditTime, Edit> sealedEditsByTime = new HashMap<>();
   private final AtomicLong elapsedMillis = new AtomicLong();
   private final ConflictChecker conflictChecker;
-  private final FeedChecker feedChecker;
+  private final MirrorChecker mirrorChecker;
   private final HistorySources historySources;
   private final boolean collects;
   private final boolean canForgetBatches;
@@ -43,7 +43,7 @@ final class HistoryRunner {
     this.directory = directory;
     this.log = log;
     conflictChecker = new ConflictChecker(schema);
-    feedChecker = new FeedChecker(log);
+    mirrorChecker = new MirrorChecker(log);
     collects = history.hasStep(Step.Kind.COLLECT);
     historySources = new HistorySources(schema, sites, allBatches, this::allocateFile, history);
     // A forgotten fork can apply out of order.
@@ -100,7 +100,7 @@ final class HistoryRunner {
       case STEP_CLOCK -> stepClock(site, random);
       case COLLECT -> collectClocks(site, random);
     }
-    feedChecker.checkSites(sites, random, 35);
+    mirrorChecker.checkSites(sites, random, 35);
   }
 
   /** Delivers one author's batches first, so that those of the others are often late. */
@@ -317,7 +317,7 @@ final class HistoryRunner {
       migrateSite(site, version);
       compareSite(site);
     }
-    feedChecker.checkSites(sites, random, 100);
+    mirrorChecker.checkSites(sites, random, 100);
     conflictChecker.checkConflicts(log);
     List<Digest> digests = sites.stream().map(site -> site.getReplica().computeDigest()).toList();
     if (digests.stream().distinct().count() > 1) {

@@ -1,7 +1,7 @@
 package io.syncline.sim.simulation;
 
 import io.syncline.core.partition.Subscription;
-import io.syncline.sim.history.FeedChecker;
+import io.syncline.sim.simulation.check.FeedChecker;
 import io.syncline.sim.simulation.check.HistoryRecorder;
 import io.syncline.sim.simulation.check.Violation;
 import io.syncline.sim.simulation.fault.Fault;

@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Keeps a mirror of most sites from their feeds, and compares it with their tables. */
-final class FeedChecker {
+final class MirrorChecker {
   private static final String FEED_NAME = "mirror";
 
   private final Map<ModeledSite, FeedMirror> mirrorsBySite = new IdentityHashMap<>();
   private final HistoryLog log;
 
-  FeedChecker(HistoryLog log) {
+  MirrorChecker(HistoryLog log) {
     this.log = log;
   }
 
