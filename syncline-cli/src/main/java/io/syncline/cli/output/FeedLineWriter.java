@@ -60,8 +60,11 @@ public final class FeedLineWriter implements FeedConsumer, AutoCloseable {
   }
 
   @Override
-  public void dropTable(String name) {
-    writeLine("drop", () -> generator.writeStringField("table", name));
+public void retainTables(List<String> tableNames) {
+    writeLine("schema", () -> {
+      generator.writeFieldName("tables");
+      JsonFormat.writeValue(generator, tableNames);
+    });
   }
 
   @Override

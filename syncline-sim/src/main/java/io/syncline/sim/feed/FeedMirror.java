@@ -44,9 +44,9 @@ public final class FeedMirror implements FeedConsumer {
   }
 
   @Override
-  public void dropTable(String name) {
-    operations.add("drop " + name);
-    rowsByTable.remove(name);
+public void retainTables(List<String> tableNames) {
+    operations.add("schema " + tableNames);
+    rowsByTable.keySet().retainAll(tableNames);
   }
 
   @Override

@@ -51,6 +51,17 @@ class SimulatorTest {
                 assertThat(partitioned.runSeed(seed).violations()).as("seed=%d", seed).isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("full")
+  void keepsMirrorsOfFeedsEqual(boolean isPartitioned) {
+    Simulator feedSimulator = new Simulator(directory.resolve("feeds-" + isPartitioned), null, isPartitioned).setChecksFeeds(true);
+    List<RunResult> results = LongStream.rangeClosed(1, 6).parallel().mapToObj(feedSimulator::runSeed).toList();
+
+    assertThat(results).allSatisfy(result -> assertThat(result.violations()).as("seed=%d", result.seed()).isEmpty());
+    assertThat(results).anyMatch(result -> result.counters().containsKey("feed reads with reload unknown_cursor"));
+  }
+
   @Test
   @Tag("full")
   void keepsEveryPromiseAndReachesRareFaults() {

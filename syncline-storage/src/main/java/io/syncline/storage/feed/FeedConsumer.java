@@ -11,8 +11,8 @@ import java.util.List;
  * <p>A key has the values of {@link Table#getKeyColumns}, in one spelling for all equal keys.
  */
 public interface FeedConsumer {
-  /** The consumer must delete its copy of the table {@code name}, if it has one. */
-  void dropTable(String name);
+  /** The consumer must delete its copies of all tables except {@code tableNames}. */
+  void retainTables(List<String> tableNames);
 
   /** The consumer must replace its copy of {@code table} with an empty one. All rows follow. */
   void reloadTable(Table table, ReloadReason reason);

@@ -55,7 +55,7 @@ final class FeedLog {
    * seal and load that was planned for the previous feeds start again.
    */
   void replaceView(boolean hasFeed) {
-    database.executeScript("DROP VIEW IF EXISTS syncline_changes");
+    database.executeScript("DROP VIEW IF EXISTS main.syncline_changes");
     if (hasFeed) {
       database.executeScript(
           SqlText.joinLines(

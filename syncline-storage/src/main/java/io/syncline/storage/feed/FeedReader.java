@@ -124,7 +124,7 @@ public final class FeedReader {
     FeedCursor cursor = findCursor(feed).orElse(null);
     boolean isNew = cursorText == null && feed.acknowledgedNumber() == 0;
     if (!isNew && (cursor == null || cursor.schemaVersion() != state.schemaVersion)) {
-      listRemovedNames(feed, cursor, tablesById.values()).forEach(consumer::dropTable);
+      consumer.retainTables(tablesById.values().stream().map(Table::getName).toList());
     }
 
     Map<Integer, ReloadReason> reasonsByTableId = new TreeMap<>();
@@ -190,22 +190,5 @@ public final class FeedReader {
             rows.addKey(table, key);
           }
         });
-  }
-
-  /** Without a {@code cursor}, the consumer can have the tables of any known schema version. */
-  private Set<String> listRemovedNames(
-      FeedStore.Feed feed, @Nullable FeedCursor cursor, Collection<Table> tables) {
-    Set<String> names = new TreeSet<>();
-    (cursor != null
-            ? IntStream.of(cursor.schemaVersion())
-            : IntStream.rangeClosed(1, site.history().getLatestVersion()))
-        .mapToObj(site.history()::findMigration)
-        .flatMap(Optional::stream)
-        .forEach(
-            migration ->
-                feed.selectTables(migration.getCatalog())
-                    .forEach(table -> names.add(table.getName())));
-    tables.forEach(table -> names.remove(table.getName()));
-    return names;
   }
 }

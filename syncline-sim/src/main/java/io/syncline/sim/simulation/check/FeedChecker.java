@@ -54,6 +54,9 @@ public final class FeedChecker {
   private void checkSite(SimulatedSite site, String... ignoredTableNames) {
     Replica replica = site.getReplica();
     FeedMirror mirror = mirrorsBySite.computeIfAbsent(site, unused -> new FeedMirror(FEED_NAME));
+    if (mirror.getCursor() == null && !replica.getFeeds().listFeeds().isEmpty()) {
+      replica.getFeeds().dropFeed(FEED_NAME); // A clone has the feed of its original.
+    }
     if (replica.getFeeds().listFeeds().isEmpty()) {
       replica.getFeeds().createFeed(FEED_NAME, List.of());
     }
