@@ -92,7 +92,9 @@ final class KeyBlock {
     } else {
       json.writeByte('"');
       for (byte next : ((Value.TextValue) value).getBytes()) {
-        if (next == '"' || next == '\\' || (next >= 0 && next < ' ')) {
+        if (next == '"' || next == '\\') {
+          writeAscii("\\" + (char) next);
+        } else if (next >= 0 && next < ' ') {
           writeAscii("\\u00" + HexFormat.of().toHexDigits(next));
         } else {
           json.writeByte(next);
