@@ -1,25 +1,26 @@
 package io.syncline.storage;
 
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.api.AfterEach;
-import io.syncline.core.batch.Batch;
-import org.junit.jupiter.api.io.TempDir;
-import io.syncline.core.schema.Table;
-import java.nio.file.Path;
-import java.util.List;
-import io.syncline.storage.merge.WriterMode;
-import org.junit.jupiter.api.BeforeEach;
-import io.syncline.storage.feed.ReloadReason;
-import io.syncline.storage.feed.FeedConsumer;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import io.syncline.core.value.Value;
 import static io.syncline.storage.ReplicaFixture.mergeBatches;
 import static io.syncline.storage.ReplicaFixture.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.syncline.core.batch.Batch;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.storage.feed.FeedConsumer;
+import io.syncline.storage.feed.ReloadReason;
+import io.syncline.storage.merge.WriterMode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FeedTest {
   private static final String FEED_NAME = "mirror";
@@ -78,17 +79,21 @@ class FeedTest {
   }
 
   private long countStoredBytes() {
-    return site.getDatabase().queryLong("SELECT sum(length(keys) + length(key_json)) FROM _syncline_feed_block");
+    return site.getDatabase()
+        .queryLong("SELECT sum(length(keys) + length(key_json)) FROM _syncline_feed_block");
   }
 
   @ParameterizedTest
   @EnumSource(names = {"SQL", "PAGE"})
   void omitsLostWritesAndOtherTables(WriterMode mode) {
     site.setWriterMode(mode);
-    mergeBatches(site, fleet.commitBatch(author, "INSERT INTO job VALUES (1, 10), (2, 20), (3, 30)"));
+    mergeBatches(
+        site, fleet.commitBatch(author, "INSERT INTO job VALUES (1, 10), (2, 20), (3, 30)"));
     createFeed("job");
     Batch earlier =
-        fleet.commitBatch(author, "UPDATE job SET price = 0; DELETE FROM job WHERE id = 3; INSERT INTO page VALUES ('a')");
+        fleet.commitBatch(
+            author,
+            "UPDATE job SET price = 0; DELETE FROM job WHERE id = 3; INSERT INTO page VALUES ('a')");
     fleet.commitBatch(site, "UPDATE job SET price = 11 WHERE id = 1");
     assertThat(readLines(site)).containsExactly("upsert job [1, 11]");
 
@@ -113,7 +118,9 @@ class FeedTest {
     createFeed("job");
     fleet.publishMigration("CREATE TABLE part(id INTEGER PRIMARY KEY)");
     fleet.applyMigrations(author);
-    mergeBatches(site, fleet.commitBatch(author, "INSERT INTO job VALUES (1, 10); INSERT INTO part VALUES (1)"));
+    mergeBatches(
+        site,
+        fleet.commitBatch(author, "INSERT INTO job VALUES (1, 10); INSERT INTO part VALUES (1)"));
     assertThat(readLines(site)).isEmpty();
 
     fleet.applyMigrations(site);
@@ -135,7 +142,8 @@ class FeedTest {
       fleet.commitBatch(copy, "INSERT INTO job VALUES (2, 20)");
       copy.openFeedReader(FEED_NAME, null).readChanges(new LineCollector(new ArrayList<>()));
 
-      assertThat(readLines(copy)).containsExactly("schema [job]", "reload job unknown_cursor", "upsert job [2, 20]");
+      assertThat(readLines(copy))
+          .containsExactly("schema [job]", "reload job unknown_cursor", "upsert job [2, 20]");
     }
   }
 
@@ -149,9 +157,13 @@ class FeedTest {
     readLines(site);
     site.getFeeds().acknowledgeCursor(FEED_NAME, cursor);
 
-    assertThat(site.getFeeds().listFeeds()).map(feed -> feed.pendingKeyCount() + " " + feed.lagMillis()).containsExactly("0 0", "1 5000");
-    assertThat(queryRows(site, "SELECT row_key FROM syncline_changes WHERE row_key NOT NULL")).containsExactly("1");
-    assertThatThrownBy(() -> site.getFeeds().acknowledgeCursor(FEED_NAME, earlierCursor)).hasMessageContaining(earlierCursor);
+    assertThat(site.getFeeds().listFeeds())
+        .map(feed -> feed.pendingKeyCount() + " " + feed.lagMillis())
+        .containsExactly("0 0", "1 5000");
+    assertThat(queryRows(site, "SELECT row_key FROM syncline_changes WHERE row_key NOT NULL"))
+        .containsExactly("1");
+    assertThatThrownBy(() -> site.getFeeds().acknowledgeCursor(FEED_NAME, earlierCursor))
+        .hasMessageContaining(earlierCursor);
 
     site.getFeeds().dropFeed("slow");
 
@@ -169,7 +181,8 @@ class FeedTest {
 
     assertThat(joined.getFeeds().listFeeds()).isEmpty();
     assertThat(queryRows(joined, "SELECT count(*) FROM _syncline_feed_block")).containsExactly("0");
-    assertThat(queryRows(joined, "SELECT name FROM sqlite_schema WHERE name = 'syncline_changes'")).isEmpty();
+    assertThat(queryRows(joined, "SELECT name FROM sqlite_schema WHERE name = 'syncline_changes'"))
+        .isEmpty();
   }
 
   /** Each key takes 2 MiB in the log, whose limit is 128 MiB. */
@@ -188,6 +201,8 @@ class FeedTest {
       site.sealEdits();
     }
     assertThat(countStoredBytes()).isBetween(64L << 20, 129L << 20);
-    assertThat(readLines(site)).hasSize(103).contains("reload job size_limit", "reload page size_limit");
+    assertThat(readLines(site))
+        .hasSize(103)
+        .contains("reload job size_limit", "reload page size_limit");
   }
 }

@@ -1,8 +1,5 @@
 package io.syncline.cli.command;
 
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import io.syncline.cli.output.FeedLineWriter;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
@@ -21,6 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     description = "Give another program the changes of a site's rows.",

@@ -60,11 +60,13 @@ public final class FeedLineWriter implements FeedConsumer, AutoCloseable {
   }
 
   @Override
-public void retainTables(List<String> tableNames) {
-    writeLine("schema", () -> {
-      generator.writeFieldName("tables");
-      JsonFormat.writeValue(generator, tableNames);
-    });
+  public void retainTables(List<String> tableNames) {
+    writeLine(
+        "schema",
+        () -> {
+          generator.writeFieldName("tables");
+          JsonFormat.writeValue(generator, tableNames);
+        });
   }
 
   @Override

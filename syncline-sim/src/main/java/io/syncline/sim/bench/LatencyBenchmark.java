@@ -14,8 +14,14 @@ import io.syncline.sync.site.Site;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** Times an idle sync and a live edit. The four nodes share this process and use TLS sockets. */
 @Command(
@@ -25,6 +31,14 @@ import picocli.CommandLine.Command;
 public final class LatencyBenchmark extends BenchmarkCommand {
   private static final int SAMPLES_PER_REPEAT = 100;
   private static final double TIMEOUT_SECONDS_PER_EDIT = 5;
+
+  @Option(
+      names = "--feed",
+      description = "Also times `feed read --follow` on the receiving laptop.")
+  private boolean hasFeed;
+
+  /** When each live edit became visible at the receiving laptop. */
+  private final List<Long> visibleNanos = new ArrayList<>();
 
   @Override
   void runBenchmark() throws Exception {
@@ -52,7 +66,11 @@ public final class LatencyBenchmark extends BenchmarkCommand {
       measureIdleSyncs(source, firstDepot.getAddress()).addPercentiles(line, "idle_sync");
       source.watchDepots(List.of(firstDepot.getAddress()));
       target.watchDepots(List.of(secondDepot.getAddress()));
-      measureLiveEdits(sourceSite, targetSite).addPercentiles(line, "live_edit");
+      if (hasFeed) {
+        measureFeed(sourceSite, targetSite, line);
+      } else {
+        measureLiveEdits(sourceSite, targetSite).addPercentiles(line, "live_edit");
+      }
       new ContentsChecker(ExpectedContents.of(workload, List.of()), 1)
           .checkContents(targetSite.getDatabaseFile());
       printLine(line.addField("contents", "ok"));
@@ -76,6 +94,25 @@ public final class LatencyBenchmark extends BenchmarkCommand {
     return latencies;
   }
 
+  /** Adds the live edits' latencies, and the further delay until the feed's commit line. */
+  private void measureFeed(Site source, Site target, ResultLine line) throws Exception {
+    BlockingQueue<Long> lineNanos = new LinkedBlockingQueue<>();
+    Process reader = new FeedProbe(target.getDirectory(), "latency_probe").followFeed(lineNanos);
+    try {
+      measureLiveEdits(source, target).addPercentiles(line, "live_edit");
+      Latencies delays = new Latencies();
+      for (long nanos : visibleNanos) {
+        long arrivalNanos =
+            Objects.requireNonNull(lineNanos.poll(1, TimeUnit.MINUTES), "the feed omits an edit");
+        delays.recordSeconds(Math.max(0, arrivalNanos - nanos) / 1e9);
+      }
+      delays.addPercentiles(line, "feed_delay");
+    } finally {
+      reader.toHandle().destroy();
+      reader.waitFor();
+    }
+  }
+
   private Latencies measureLiveEdits(Site source, Site target) throws Exception {
     int editCount = (1 + options.repeatCount) * getSampleCount();
     long startNanos = System.nanoTime();
@@ -86,6 +123,9 @@ public final class LatencyBenchmark extends BenchmarkCommand {
                   if (Timer.getSecondsSince(startNanos) > TIMEOUT_SECONDS_PER_EDIT * editCount) {
                     throw new SynclineException(
                         "timeout with visibleCount=" + visibleCount + " of editCount=" + editCount);
+                  }
+                  if (visibleCount > visibleNanos.size()) {
+                    visibleNanos.add(System.nanoTime());
                   }
                   return visibleCount == editCount;
                 });

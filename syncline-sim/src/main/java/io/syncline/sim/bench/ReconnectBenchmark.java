@@ -41,6 +41,8 @@ public final class ReconnectBenchmark extends BenchmarkCommand {
   enum Variant {
     /** A running process, on loopback. */
     WARM,
+    /** Like WARM, with a feed of all tables on the laptop. It then times a read of that feed. */
+    FEED,
     /** The first round of {@code syncline sync --watch}, which has started offline and is idle. */
     WATCH,
     /** The same with the JVM's default options, as the driver has them in an application. */
@@ -190,6 +192,8 @@ public final class ReconnectBenchmark extends BenchmarkCommand {
 
   private void runSync(Testbed testbed, Variant variant, int runIndex) throws Exception {
     Address depot = testbed.startRun(catchUp);
+    FeedProbe feed =
+        variant == Variant.FEED ? new FeedProbe(testbed.getDirectory(Fixture.LAPTOP)) : null;
     prepareMemory(testbed.getDatabaseFile(Fixture.LAPTOP));
     SyncSample sample = measureSync(testbed, variant, depot);
     testbed.awaitPushApplied();
@@ -201,6 +205,9 @@ public final class ReconnectBenchmark extends BenchmarkCommand {
     printLine(
         line.addField("checkpoint_s", sample.checkpointSeconds())
             .addField("peak_private_mb", sample.privateBytes() / 1_000_000));
+    if (feed != null) {
+      printLine(feed.measureRead());
+    }
     if (runIndex > 0) {
       checkPush(testbed, sample);
       testbed.checkContents(Fixture.LAPTOP);
@@ -218,7 +225,7 @@ public final class ReconnectBenchmark extends BenchmarkCommand {
         address ->
             new Request(Action.SYNC, directory, address, catchUp, variant == Variant.JDBC_WRITER);
     return switch (variant) {
-      case WARM, JDBC_WRITER ->
+      case WARM, FEED, JDBC_WRITER ->
           testbed.laptop.sendRequest(createRequest.apply(depot), SyncSample.class);
       case WATCH -> WatchSync.measureSync(directory, depot, "device", false);
       case WATCH_DEFAULT_JVM -> WatchSync.measureSync(directory, depot, "bench", false);

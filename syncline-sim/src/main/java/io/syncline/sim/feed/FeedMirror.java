@@ -44,7 +44,7 @@ public final class FeedMirror implements FeedConsumer {
   }
 
   @Override
-public void retainTables(List<String> tableNames) {
+  public void retainTables(List<String> tableNames) {
     operations.add("schema " + tableNames);
     rowsByTable.keySet().retainAll(tableNames);
   }

@@ -55,11 +55,17 @@ class SimulatorTest {
   @ValueSource(booleans = {false, true})
   @Tag("full")
   void keepsMirrorsOfFeedsEqual(boolean isPartitioned) {
-    Simulator feedSimulator = new Simulator(directory.resolve("feeds-" + isPartitioned), null, isPartitioned).setChecksFeeds(true);
-    List<RunResult> results = LongStream.rangeClosed(1, 6).parallel().mapToObj(feedSimulator::runSeed).toList();
+    Simulator feedSimulator =
+        new Simulator(directory.resolve("feeds-" + isPartitioned), null, isPartitioned)
+            .setChecksFeeds(true);
+    List<RunResult> results =
+        LongStream.rangeClosed(1, 6).parallel().mapToObj(feedSimulator::runSeed).toList();
 
-    assertThat(results).allSatisfy(result -> assertThat(result.violations()).as("seed=%d", result.seed()).isEmpty());
-    assertThat(results).anyMatch(result -> result.counters().containsKey("feed reads with reload unknown_cursor"));
+    assertThat(results)
+        .allSatisfy(
+            result -> assertThat(result.violations()).as("seed=%d", result.seed()).isEmpty());
+    assertThat(results)
+        .anyMatch(result -> result.counters().containsKey("feed reads with reload unknown_cursor"));
   }
 
   @Test

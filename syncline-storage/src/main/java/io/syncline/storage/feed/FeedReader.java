@@ -8,13 +8,9 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.component.SiteContext;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.OutboxKeys;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one feed, from one cursor to the next. */
