@@ -46,7 +46,7 @@ def lose_upgraded_headquarters(fleet: Fleet, is_control: bool) -> None:
         lambda: fleet.run_command("raise-level", "hq", "--past", "laptop", expected_code=None).returncode == 0,
         "raise-level succeeds",
     )
-    wait_until(lambda: fleet.get_status("north")["feature_level"] == 5, "north has feature_level=5")
+    wait_until(lambda: fleet.get_status("north")["feature_level"] >= 5, "north has feature_level 5 or more")
     if is_control:
         fleet.publish_migration(MIGRATION_SQL)
     wait_until(lambda: fleet.query_rows("north", VERSION_QUERY) == [(2,)], "north migrates")

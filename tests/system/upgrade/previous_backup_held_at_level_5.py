@@ -35,7 +35,7 @@ def write_after_restore(fleet: Fleet, is_control: bool, author: str = "laptop", 
     fleet.launcher = LAUNCHER
     fleet.start_server("hq")
     fleet.sync_device("laptop")
-    wait_until(lambda: fleet.get_status("hq")["feature_level"] == 5, "feature_level is 5")
+    wait_until(lambda: fleet.get_status("hq")["feature_level"] >= 5, "feature_level is 5 or more")
     fleet.sync_device("laptop")
     if is_control:
         send_note_and_back_up("second")

@@ -1,6 +1,7 @@
 package io.syncline.storage;
 
 import io.syncline.core.time.Clock;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.ConvertedKeyRepair;
@@ -27,6 +28,7 @@ import io.syncline.storage.outbox.SynchronizationUpgrade;
 import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.report.StateViews;
 import io.syncline.storage.row.RowClockStore;
+import io.syncline.storage.sqlite.FeatureLevelStore;
 import io.syncline.storage.sqlite.Metadata;
 import io.syncline.storage.sqlite.ReplicaFormat;
 import io.syncline.storage.sqlite.UpgradeStep;
@@ -82,8 +84,15 @@ final class ReplicaUpgrade {
     }
   }
 
-  /** Every release that this one syncs with loads the current version, so nothing is converted. */
-  static void downgradeSnapshot(Database snapshot) {}
+  /**
+   * Gives a snapshot of the current version that of the fleet's feature level, in the caller's
+   * transaction. Release 0.5.0 ignores the tables that version 6 adds.
+   */
+  static void downgradeSnapshot(Database snapshot) {
+    if (!FeatureLevelStore.readLevel(snapshot).isAtLeast(FeatureLevel.LEVEL_6)) {
+      ReplicaFormat.recordVersion5(snapshot);
+    }
+  }
 
   /** Tables come first, because the views and triggers refer to them. */
   private static void convertDatabase(Database database, Clock clock) {
@@ -99,7 +108,9 @@ final class ReplicaUpgrade {
     if (version <= 3) {
       VERSION_4_STEPS.forEach(step -> step.upgradeDatabase(database));
     }
-    VERSION_5_STEPS.forEach(step -> step.upgradeDatabase(database));
+    if (version <= 4) {
+      VERSION_5_STEPS.forEach(step -> step.upgradeDatabase(database));
+    }
     StateViews.createViews(database);
     Differences.createView(database);
     ReplicaComponents.ALL.forEach(component -> component.createViews(database));
@@ -109,9 +120,11 @@ final class ReplicaUpgrade {
       schema.reinstallCapture();
       new Conflicts(database).updateNames(schema.getCatalog());
     }
-    ActionlessTriggers.recordTriggers(database);
-    new MaskedWrites(database).recordRowClocks(schema, new ShadowFiles(schema)::getFile);
-    new LateEditQueue(database).invalidateEarlierReviews(Integer.MAX_VALUE);
+    if (version <= 4) {
+      ActionlessTriggers.recordTriggers(database);
+      new MaskedWrites(database).recordRowClocks(schema, new ShadowFiles(schema)::getFile);
+      new LateEditQueue(database).invalidateEarlierReviews(Integer.MAX_VALUE);
+    }
     if (version <= 2) {
       new ConvertedKeyRepair(database, schema.getCatalog()).resealBatches(clock.getEpochMillis());
     }

@@ -69,6 +69,8 @@ final class GeneratedFleet implements AdminSource {
             new DepotStats(
                 null, false, null, 25, 6, 0, 1 << 30, 840_000, 120, counters, peers, rounds, 0),
             new ReplicaStatus(1, 14, 14, 0, 37, 212, List.of(), List.of()),
+            true,
+            List.of(),
             List.of(
                 createGroup("predecessor", 14, "laptop-0912", 37),
                 createGroup("dropped", 13, "laptop-2207", 212)),

@@ -34,6 +34,8 @@ class ViolationMonitorTest {
             Instant.EPOCH,
             stats,
             new ReplicaStatus(1, 1, 1, 0, 0, 0, List.of(), List.of()),
+            true,
+            List.of(),
             List.of(),
             List.of(),
             List.of(),

@@ -10,10 +10,12 @@ import java.lang.module.ModuleDescriptor.Version;
  */
 public enum FeatureLevel {
   /** Only what release 0.5.0 reads and applies with the same result. */
-  LEVEL_5(5, "0.5.0");
+  LEVEL_5(5, "0.5.0"),
+
+  LEVEL_6(6, "0.6.0");
 
   public static final FeatureLevel LOWEST = LEVEL_5;
-  public static final FeatureLevel HIGHEST = LEVEL_5;
+  public static final FeatureLevel HIGHEST = LEVEL_6;
 
   private final int number;
   private final String minRelease;

@@ -43,8 +43,10 @@ public final class ConflictComponent implements ReplicaComponent {
     if (formatVersion == 1) {
       createTables(database);
     }
-    Acknowledgements.createTable(database);
-    Acknowledgements.upgradeHints(database);
+    if (formatVersion <= 4) {
+      Acknowledgements.createTable(database);
+      Acknowledgements.upgradeHints(database);
+    }
   }
 
   @Override

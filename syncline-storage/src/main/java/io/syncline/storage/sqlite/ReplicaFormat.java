@@ -6,12 +6,17 @@ import io.syncline.pages.sqlite.Database;
 
 /** The version of the {@code _syncline_*} objects in a replica or snapshot file. */
 public final class ReplicaFormat {
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   private ReplicaFormat() {}
 
   public static void recordFormat(Database database) {
     new Metadata(database).setValue("format_version", VERSION);
+  }
+
+  /** Marks a snapshot as one of release 0.5.0. */
+  public static void recordVersion5(Database snapshot) {
+    new Metadata(snapshot).setValue("format_version", 5);
   }
 
   public static boolean isCurrent(Database database) {

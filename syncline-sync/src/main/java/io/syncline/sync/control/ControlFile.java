@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates the tables of {@code control.db}, and rebuilds them from the rows that are still valid:
  * after damage, and to upgrade format version 1, which has no checksums. Version 3 adds residual
- * blocks, and version 4 the feature level.
+ * blocks, and version 4 the feature level. Each later version only excludes the previous release.
  */
 final class ControlFile {
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
   private static final int MAX_EXCLUSIVE_ATTEMPT_COUNT = 50;
 
   /** Exceeds the rows that damage can hide, so that a rebuild never reuses a sequence. */
