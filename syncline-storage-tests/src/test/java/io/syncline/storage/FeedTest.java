@@ -14,6 +14,7 @@ import io.syncline.storage.merge.WriterMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -185,24 +186,31 @@ class FeedTest {
         .isEmpty();
   }
 
-  /** Each key takes 2 MiB in the log, whose limit is 128 MiB. */
+  /**
+   * Each 320 keys take 40 MiB in the log, whose limit is 128 MiB, or half of that for one commit.
+   */
   @Test
   @Tag("full")
   void reloadsBeyondTheSizeLimit() {
     createFeed();
     String insertSql =
-        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) INSERT INTO page SELECT hex(randomblob(1 << 19)) FROM n";
-    fleet.executeSql(site, "INSERT INTO job VALUES (1, 10);" + insertSql.formatted(20));
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) INSERT INTO page SELECT hex(randomblob(1 << 15)) FROM n";
+    fleet.executeSql(site, "INSERT INTO job VALUES (1, 10);" + insertSql.formatted(320));
     site.sealEdits();
-    assertThat(readLines(site)).hasSize(21).noneMatch(line -> line.startsWith("reload"));
+    assertThat(readLines(site)).hasSize(321).noneMatch(line -> line.startsWith("reload"));
 
     for (int index = 0; index < 4; index++) {
-      fleet.executeSql(site, insertSql.formatted(20));
+      fleet.executeSql(site, insertSql.formatted(320));
       site.sealEdits();
     }
     assertThat(countStoredBytes()).isBetween(64L << 20, 129L << 20);
     assertThat(readLines(site))
-        .hasSize(103)
+        .hasSize(1603)
         .contains("reload job size_limit", "reload page size_limit");
+
+    fleet.executeSql(author, insertSql.formatted(560));
+    author.sealEdits();
+    site.mergeBatches(author.getSealedBatches().listBatches(0, Integer.MAX_VALUE), Map.of());
+    assertThat(readLines(site)).hasSize(2161).startsWith("reload page size_limit");
   }
 }
