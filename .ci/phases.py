@@ -77,7 +77,8 @@ def create_maven_phase(name: str, command: str) -> Job:
 def create_phases() -> list[Job]:
     """Maven tests a module only after those that it depends on, so the slow ones of the full tier get a build each."""
     return [
-        create_maven_phase("quick-tier", f"{MAVEN} verify --threads 2"),
+        create_phase("format", f"{MAVEN} --fail-never spotless:check", sources="format"),
+        create_maven_phase("quick-tier", f"{MAVEN} verify --threads 2 -Dspotless.check.skip"),
         create_phase("installation", "distribution/test-installation.sh", 1, "quick-tier", sources="quick-tier"),
         *(
             create_maven_phase(

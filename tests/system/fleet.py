@@ -26,7 +26,7 @@ ISOLATED_EXIT_CODE = 5
 BARRIER_TIMEOUT_S = 180
 COMMAND_TIMEOUT_S = 900
 LINK_TIMEOUT_S = 60
-QUICK_JVM_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4"
+QUICK_JVM_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=5 -XX:ActiveProcessorCount=4"
 PORT_RESERVATIONS: list[socket.socket] = []
 UNMET_PROMISES: list[str] = []
 

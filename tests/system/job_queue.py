@@ -9,6 +9,7 @@ from time import monotonic
 
 DURATIONS_FILE = Path(__file__).resolve().parent / "durations.txt"
 BYTES_PER_SLOT = 3 << 30
+SLOTS_PER_LARGE_JOB = 6
 MIN_RECORDED_DURATION_S = 40
 
 
@@ -20,6 +21,7 @@ class Job:
     run_job: Callable[[], None]
     slot_count: int = 1
     prerequisite: str | None = None
+    is_large: bool = False  # It writes gigabytes, so few such jobs run at once.
 
 
 def get_default_slot_count() -> int:
@@ -65,6 +67,9 @@ def run_jobs(jobs: list[Job], slot_count: int) -> dict[str, float]:
     with ThreadPoolExecutor(slot_count) as executor:
         while pending_jobs or running_jobs:
             for job in [job for job in pending_jobs if job.prerequisite not in names or job.prerequisite in durations]:
+                large_count = sum(other.is_large for other in running_jobs.values())
+                if job.is_large and large_count > slot_count // SLOTS_PER_LARGE_JOB:
+                    continue
                 used_count = sum(other.slot_count for other in running_jobs.values())
                 if running_jobs and used_count + job.slot_count > slot_count:
                     break

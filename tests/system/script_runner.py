@@ -80,9 +80,8 @@ class ScriptRunner:
         self.thread_state = threading.local()
 
     def create_job(self, name: str) -> Job:
-        return Job(
-            name, partial(self.run_script, name), prerequisite=RELEASES_JOB * needs_releases(ROOT / name) or None
-        )
+        prerequisite = RELEASES_JOB if needs_releases(ROOT / name) else None
+        return Job(name, partial(self.run_script, name), prerequisite=prerequisite, is_large=name.startswith("memory/"))
 
     def run_script(self, name: str) -> None:
         jvm = getattr(self.thread_state, "jvm", None) or WarmJvm(Path(get_class_path()).parents[1])
