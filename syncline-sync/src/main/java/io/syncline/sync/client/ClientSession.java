@@ -273,6 +273,12 @@ final class ClientSession implements Link.Listener, PushSender.Target {
     if (!isBookkeepingDeferred()) {
       runBookkeeping();
     }
+    // The poll of the outbox waits for this step, so a seal that it requests would follow the next.
+    if (round.isWatching()
+        && services.getApplier().getStepDurationMillis()
+            >= services.getSettings().heartbeatMillis()) {
+      pushNewEdits();
+    }
   }
 
   @Override

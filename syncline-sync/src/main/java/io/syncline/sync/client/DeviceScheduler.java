@@ -416,8 +416,8 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
       return;
     } else if (session == null
         || sealedPush != null
-        || !session.getPushSender().hasUnconfirmedBatches()
-        || services.getApplier().getStepDurationMillis() == 0) {
+        || services.getApplier().getStepDurationMillis()
+            < services.getSettings().heartbeatMillis()) {
       return;
     }
     List<Address> addresses = new ArrayList<>(listAddresses(roundDepots));

@@ -52,8 +52,11 @@ final class PushReader {
    */
   record PreparedPush(Push message, List<BatchHeader> headers, long byteCount) {}
 
-  /** The next pushes, and the size of all batches found so far. */
-  record Page(List<PreparedPush> pushes, long listedByteCount, boolean hasDeferredEdits) {}
+  /**
+   * The next pushes, the size of all batches found so far, and whether a further page can follow.
+   */
+  record Page(
+      List<PreparedPush> pushes, long listedByteCount, boolean hasMore, boolean hasDeferredEdits) {}
 
   /** Takes how much of each batch the depot has from an interrupted push. */
   PushReader(
@@ -96,6 +99,9 @@ final class PushReader {
     return new Page(
         pushes,
         listedByteCount,
+        !pushes.isEmpty()
+            && (!unreadBatches.isEmpty()
+                || !replica.getSealedBatches().getChainHead().equals(listedHead)),
         deferredEdits.hasPendingEdits() || !new RekeyedRows(replica.getDatabase()).isEmpty());
   }
 

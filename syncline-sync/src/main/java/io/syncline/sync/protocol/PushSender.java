@@ -220,11 +220,6 @@ public final class PushSender {
     return !isReading && storingCount == 0 && unconfirmedPushes.isEmpty();
   }
 
-  /** Returns whether batches may be sealed that the depot has not confirmed, even after a stop. */
-  public boolean hasUnconfirmedBatches() {
-    return isReading || confirmedByteCount < totalByteCount;
-  }
-
   public boolean isAwaitingReceipt() {
     return !unconfirmedPushes.isEmpty();
   }
@@ -266,8 +261,9 @@ public final class PushSender {
   private void sendPage(PushReader.Page page) {
     totalByteCount = page.listedByteCount();
     hasDeferredEdits = page.hasDeferredEdits();
+    // A needless read would queue behind the next merge, and the next seal behind the one after it.
+    isListRequested |= page.hasMore();
     if (!page.pushes().isEmpty()) {
-      isListRequested = true;
       ownRows.requestCheck();
     }
     for (PushReader.PreparedPush push : page.pushes()) {
