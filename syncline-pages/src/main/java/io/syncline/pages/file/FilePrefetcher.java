@@ -10,8 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads a database into the operating system's page cache with sequential reads. A large merge
- * otherwise reads nearly all of a cold file in small dependent requests. See journal/cold-laptop.md.
- * Thread-safe.
+ * otherwise reads nearly all of a cold file in small dependent requests. See
+ * journal/cold-laptop.md. Thread-safe.
  */
 public final class FilePrefetcher {
   private static final long SEGMENT_BYTES = 64 << 20;

@@ -274,7 +274,9 @@ final class ClientSession implements Link.Listener, PushSender.Target {
       runBookkeeping();
     }
     // The poll of the outbox waits for this step, so a seal that it requests would follow the next.
+    // No further seal delays the backlog's merge.
     if (round.isWatching()
+        && mergedByteCount > 0
         && services.getApplier().getStepDurationMillis()
             >= services.getSettings().heartbeatMillis()) {
       pushNewEdits();
