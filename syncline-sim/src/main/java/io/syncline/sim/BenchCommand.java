@@ -1,5 +1,6 @@
 package io.syncline.sim;
 
+import io.syncline.sim.bench.MergeBenchmark;
 import io.syncline.cli.command.CommandProvider;
 import io.syncline.sim.bench.CatchUpBenchmark;
 import io.syncline.sim.bench.ClosedStreamsBenchmark;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
       FanOutBenchmark.class,
       FleetBenchmark.class,
       IngestBenchmark.class,
+      MergeBenchmark.class,
       ReplayBenchmark.class,
       LatencyBenchmark.class,
       LocalBenchmark.class,

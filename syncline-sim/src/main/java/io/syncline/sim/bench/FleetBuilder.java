@@ -187,6 +187,11 @@ public final class FleetBuilder implements AutoCloseable {
    * had pushed them: in time order within each group of writers.
    */
   public void appendBacklog(List<Author> writers, int minBatchEditCount) {
+    appendBacklog(writers, minBatchEditCount, site.getLogFile());
+  }
+
+  /** Like {@link #appendBacklog(List, int)}, into the log of any stopped site. */
+  void appendBacklog(List<Author> writers, int minBatchEditCount, Path logFile) {
     long[] schemaHashes;
     Catalog catalog;
     try (Replica replica = site.openReplica()) {
@@ -200,7 +205,7 @@ public final class FleetBuilder implements AutoCloseable {
         new BatchEncoder(workload, catalog, version -> schemaHashes[version - 1]);
     OwnStream stream =
         new OwnStream(site.getCredentials(), new SecureRandom(), SyncSettings.DEFAULT);
-    try (StreamLog log = StreamLog.open(site.getLogFile(), Clock.SYSTEM)) {
+    try (StreamLog log = StreamLog.open(logFile, Clock.SYSTEM)) {
       for (int startIndex = 0; startIndex < writers.size(); startIndex += AUTHORS_PER_APPEND) {
         List<Batch> batches =
             writers

@@ -94,7 +94,7 @@ final class MeteredProcess implements AutoCloseable {
     process.onExit().join();
   }
 
-  private static long readCounter(Path file, String name) throws IOException {
+  static long readCounter(Path file, String name) throws IOException {
     return Files.readAllLines(file).stream()
         .filter(line -> line.startsWith(name))
         .mapToLong(line -> Long.parseLong(line.substring(name.length()).trim()))

@@ -55,6 +55,13 @@ public final class RowStatement {
         edit::generateValue);
   }
 
+  /** Returns the statement that deletes the row of {@code edit}. */
+  public static RowStatement ofDelete(Edit edit) {
+    int version = edit.author().schemaVersion();
+    return new RowStatement(
+        Edit.Kind.DELETE, edit.table(), version, edit.rowIndex(), 0, edit::generateValue);
+  }
+
   /** Binds the parameters to a statement that was prepared from {@link #sql}, and runs it. */
   void execute(Statement statement) {
     for (int index = 0; index < parameters.length; index++) {
