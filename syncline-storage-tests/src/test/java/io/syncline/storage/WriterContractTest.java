@@ -34,8 +34,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Gives two copies of one site the same history, one through each writer, and compares them. */
 class WriterContractTest {
   private static final List<String> TABLES = List.of("job", "part", "visit");
-  private static final Set<String> WRITER_SPECIFIC_TABLES =
-      Set.of("_syncline_meta", "_syncline_clock_run", "_syncline_clock_block");
   private static final int KEY_COUNT = 30;
   private static final String SCHEMA =
       """
@@ -260,26 +258,6 @@ class WriterContractTest {
   }
 
   private void assertSitesAgree() {
-    assertThat(ReplicaFixture.queryRows(pageSite, "PRAGMA integrity_check"))
-        .containsExactly("'ok'");
-    Stream<String> internalTables =
-        InternalTable.readTables(application).keySet().stream()
-            .filter(name -> !WRITER_SPECIFIC_TABLES.contains(name));
-    for (String table : Stream.concat(TABLES.stream(), internalTables).toList()) {
-      assertThat(ReplicaFixture.queryRows(pageSite, "SELECT * FROM " + table))
-          .as(table)
-          .containsExactlyInAnyOrderElementsOf(
-              ReplicaFixture.queryRows(sqlSite, "SELECT * FROM " + table));
-    }
-    assertThat(readClocks(pageSite)).containsExactlyElementsOf(readClocks(sqlSite));
-    assertThat(pageSite.getStatus()).isEqualTo(sqlSite.getStatus());
-  }
-
-  private static List<RowState> readClocks(Replica site) {
-    List<RowState> clocks = new ArrayList<>();
-    for (Table table : site.getSchema().getCatalog().getLiveTables()) {
-      new RowClocks(site.getDatabase()).forEachClock(table, clocks::add);
-    }
-    return clocks;
+    WriterComparison.assertSitesAgree(pageSite, sqlSite);
   }
 }

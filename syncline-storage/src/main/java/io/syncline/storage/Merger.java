@@ -31,15 +31,8 @@ public final class Merger implements AutoCloseable {
   private final MergeStores stores;
   private final ApplyPipeline pipeline;
 
-  public Merger(
-      Path file,
-      int siteId,
-      Clock clock,
-      WriteScheduler scheduler,
-      StorageExecutors executors,
-      WriterMode mode) {
-    stores =
-        new MergeStores(file, new MergeStores.Settings(siteId, clock, scheduler, executors, mode));
+  public Merger(Path file, MergeStores.Settings settings) {
+    stores = new MergeStores(file, settings);
     pipeline = new ApplyPipeline(stores, StagedReplay::tryReplay);
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.storage;
 
+import io.syncline.storage.merge.PassOptions;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
@@ -111,6 +112,7 @@ public final class Replica implements AutoCloseable {
   private @Nullable Merger merger;
   private MergeResult unreportedResult = new MergeResult();
   private WriterMode writerMode = WriterMode.readProperty();
+  private PassOptions passOptions = PassOptions.readProperties();
   private StorageExecutors executors = StorageExecutors.PARALLEL;
 
   private Replica(Database database, Clock clock) {
@@ -226,10 +228,22 @@ public final class Replica implements AutoCloseable {
 
   /**
    * Makes merges keep the WAL below {@code maxByteCount}, at a higher cost per edit. Call it before
-   * any merge or seal.
+   * any merge or seal. Merges in one pass are limited by the free disk space instead.
    */
   public void limitWalSize(long maxByteCount) {
-    walManager.setBound(WalBound.ofBytes(maxByteCount, database.queryLong("PRAGMA page_size")));
+    if (!passOptions.isEnabled()) {
+      walManager.setBound(WalBound.ofBytes(maxByteCount, database.queryLong("PRAGMA page_size")));
+    }
+  }
+
+  /** Overrides {@link PassOptions#readProperties}. Call it before any merge or seal. */
+  public Replica setPassOptions(PassOptions passOptions) {
+    this.passOptions = passOptions;
+    return this;
+  }
+
+  public PassOptions getPassOptions() {
+    return passOptions;
   }
 
   /** Overrides {@link WriterMode#readProperty}. Call it before any merge or seal. */
@@ -776,7 +790,7 @@ public final class Replica implements AutoCloseable {
   private Merger getMerger() {
     PlannerStatistics.deleteSingleRowStatistics(database);
     if (merger == null) {
-      merger = new Merger(database.getFile(), siteId, clock, scheduler, executors, writerMode);
+      merger = new Merger(database.getFile(), new MergeStores.Settings(siteId, clock, scheduler, executors, writerMode, passOptions));
     }
     merger.refreshSchema();
     return merger;

@@ -56,7 +56,7 @@ public final class ApplyPipeline implements AutoCloseable {
   }
 
   public long getMaxEditCount() {
-    return Math.min(writers.selector().getMaxEditCount(), writers.pageSizer().getMaxEditCount());
+    return writers.selector().isUnlimited() ? Long.MAX_VALUE : Math.min(writers.selector().getMaxEditCount(), writers.pageSizer().getMaxEditCount());
   }
 
   public MergeResult mergeBatches(
@@ -156,7 +156,7 @@ public final class ApplyPipeline implements AutoCloseable {
     if (!BatchScheduler.exceedsReplayStep(
             batches.size(), Batch.countEdits(batches), getMaxEditCount())
         || (writers.selector().findSqlWriterReason(batches).isEmpty()
-            && PlanMemory.countFittingBatches(batches) == batches.size())) {
+            && writers.selector().countFittingBatches(batches) == batches.size())) {
       return false;
     } else if (rows.needsRowCheck(batches)) {
       throw new MissingRowException(); // The copy's writer checks no rows.

@@ -83,6 +83,7 @@ final class BatchScheduler {
   private final Set<Hash> groupedHashes = new HashSet<>();
   private final Map<Hash, Batch> blockedBatches = new LinkedHashMap<>();
   private final Map<Hash, Wait> waits = new HashMap<>();
+  private Set<Hash> omittedHashes = Set.of();
   private long editCount;
   private boolean awaitsLateBatches = true;
 
@@ -111,6 +112,12 @@ final class BatchScheduler {
     scope = batches;
     candidates.addAll(batches);
     return buildPlan(Long.MAX_VALUE, streamOffsets);
+  }
+
+  /** Returns those of {@code batches} that can apply without the ones in {@code hashes}. */
+  List<Batch> selectBatchesWithout(List<Batch> batches, Set<Hash> hashes) {
+    omittedHashes = hashes;
+    return scheduleBatches(batches, Map.of()).listApplicableBatches();
   }
 
   /**
@@ -373,6 +380,7 @@ final class BatchScheduler {
             && (pendingShadows.findRequiredVersion(batch) <= schemaVersion
                 || held.findReplayableBatch(batch.hash(), schemaVersion).isPresent());
     return isFit
+        && !omittedHashes.contains(batch.hash())
         && ((!horizon.excludesBatch(batch) && !revivingInserts.needsHistory(batch))
             || held.isHeldWithHistory(batch.hash())
             || !subscription.contains(batch.header().getPartitionId()));

@@ -53,6 +53,7 @@ public final class MergeStores {
   public final WriteScheduler scheduler;
   public final StorageExecutors executors;
   public final WriterMode writerMode;
+  final PassOptions passOptions;
 
   private final Settings settings;
   private Set<Integer> triggeredTableIds = Set.of();
@@ -65,7 +66,13 @@ public final class MergeStores {
       Clock clock,
       WriteScheduler scheduler,
       StorageExecutors executors,
-      WriterMode writerMode) {}
+      WriterMode writerMode,
+      PassOptions passOptions) {
+    public Settings(
+        int siteId, Clock clock, WriteScheduler scheduler, StorageExecutors executors, WriterMode writerMode) {
+      this(siteId, clock, scheduler, executors, writerMode, PassOptions.readProperties());
+    }
+  }
 
   public MergeStores(Path file, Settings settings) {
     this(new MergeConnection(file, settings.clock()), settings, null);
@@ -78,6 +85,7 @@ public final class MergeStores {
     scheduler = settings.scheduler();
     executors = settings.executors();
     writerMode = settings.writerMode();
+    passOptions = settings.passOptions();
     siteId = settings.siteId();
     clock = settings.clock();
     this.connection = connection;

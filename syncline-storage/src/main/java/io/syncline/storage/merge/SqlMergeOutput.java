@@ -103,7 +103,7 @@ final class SqlMergeOutput implements MergeOutput {
     counterChanges.clear();
   }
 
-  private static long countBytes(@Nullable Object... values) {
+  static long countBytes(@Nullable Object... values) {
     long byteCount = 0;
     for (Object value : values) {
       if (value instanceof Value cellValue) {

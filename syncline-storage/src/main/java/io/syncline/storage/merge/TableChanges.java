@@ -42,6 +42,12 @@ public record TableChanges(
     }
   }
 
+  void clear() {
+    rows.clear();
+    unfoldedRows.clear();
+    droppedRows.clear();
+  }
+
   /** Folds in a change whose key is not less than the previous one's. */
   public void addChange(RowState change) {
     RowState live = separateDroppedCells(change);

@@ -36,6 +36,23 @@ final class WriterSelector {
     return mode == WriterMode.SQL ? MAX_SQL_EDIT_COUNT : PlanMemory.MAX_EDIT_COUNT;
   }
 
+  /** Returns whether one pass can take a backlog of any size. The SQL writer would take minutes. */
+  boolean isUnlimited() {
+    return stores.passOptions.isEnabled()
+        && mode != WriterMode.SQL
+        && stores.getTriggeredTableIds().isEmpty();
+  }
+
+  /** Returns how many of the leading {@code batches} fit one commit; at least one of them. */
+  int countFittingBatches(List<Batch> batches) {
+    if (!stores.passOptions.isEnabled()) {
+      return PlanMemory.countFittingBatches(batches);
+    }
+    return Batch.countEdits(batches) < MIN_PAGE_EDIT_COUNT
+        ? batches.size()
+        : PassSpace.readSpace(stores.database).countFittingBatches(batches);
+  }
+
   String getPageWriterReason() {
     return mode == WriterMode.PAGE
         ? WriterMode.PROPERTY + "=page"
@@ -50,7 +67,7 @@ final class WriterSelector {
       return Optional.of("the merge has fewer than " + MIN_PAGE_EDIT_COUNT + " edits");
     } else if (stores.scheduler.getWalManager().getWritePause().isActive()) {
       return Optional.of("writes are paused for a migration");
-    } else if (!PlanMemory.canPlan(batches.get(0))) {
+    } else if (!stores.passOptions.isEnabled() && !PlanMemory.canPlan(batches.get(0))) {
       return Optional.of("one transaction is too large to plan in memory");
     }
     return findTableWithLocalTrigger(batches).map(name -> "table " + name + " has a local trigger");

@@ -33,14 +33,14 @@ final class ClockCompactor {
 
   /** Merges the newest runs if that is due, as far as they have at most {@code maxByteCount}. */
   void compactNewestRuns(long maxByteCount) {
-    int runCount = countDueRuns(maxByteCount);
+    int runCount = countDueRuns(0, maxByteCount);
     if (runCount > 0) {
       mergeRuns(0, runCount, Long.MAX_VALUE);
     }
   }
 
   boolean isCompactionDue() {
-    return countDueRuns(Long.MAX_VALUE) > 0 || hasUnfinishedRun();
+    return countDueRuns(0, Long.MAX_VALUE) > 0 || hasUnfinishedRun();
   }
 
   boolean hasUnfinishedRun() {
@@ -59,15 +59,16 @@ final class ClockCompactor {
       start++;
     }
     if (start == runs.size()) {
-      return mergeRuns(0, countDueRuns(Long.MAX_VALUE), maxByteCount);
+      return mergeRuns(0, countDueRuns(0, Long.MAX_VALUE), maxByteCount);
     }
     int inputCount = (int) runs.stream().filter(ClockRun::isPartlyCompacted).count();
     return mergeRuns(start, start + 1 + inputCount, maxByteCount);
   }
 
-  private int countDueRuns(long maxByteCount) {
+  /** Returns how many of the newest runs to merge, with a further one of {@code addedByteCount}. */
+  int countDueRuns(long addedByteCount, long maxByteCount) {
     int runCount = 0;
-    long newerByteCount = 0;
+    long newerByteCount = addedByteCount;
     for (int index = 0; index < runs.size(); index++) {
       ClockRun run = runs.get(index);
       if (run.isUnfinished() || newerByteCount + run.byteCount() > maxByteCount) {

@@ -1,5 +1,7 @@
 package io.syncline.storage.row;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import io.syncline.pages.sqlite.Database;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,16 @@ public record InternalTable(String name, List<String> columnNames, List<String> 
               listColumns(database, name, " WHERE pk ORDER BY pk")));
     }
     return tables;
+  }
+
+  /** Returns the key among a row's {@code values}. Without a primary key, it is the rowid 1. */
+  public @Nullable Object[] selectKey(@Nullable Object[] values) {
+    if (keyColumnNames.isEmpty()) {
+      return new Object[] {1};
+    }
+    @Nullable Object[] key = new Object[keyColumnNames.size()];
+    Arrays.setAll(key, index -> values[columnNames.indexOf(keyColumnNames.get(index))]);
+    return key;
   }
 
   private static List<String> listColumns(Database database, String tableName, String clauses) {

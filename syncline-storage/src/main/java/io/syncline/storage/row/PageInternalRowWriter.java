@@ -54,16 +54,16 @@ public final class PageInternalRowWriter implements InternalRowWriter {
 
     @Override
     public List<Value> getKey(int rowIndex) {
-      return readValues(records.openRecord(rowIndex));
+      return InternalRowSinks.readValues(records.openRecord(rowIndex));
     }
 
     @Override
     public void resolveRow(int rowIndex, RowEditor row) {
       if (!isCancelled) {
         ByteReader reader = records.openRecord(rowIndex);
-        readValues(reader);
+        InternalRowSinks.readValues(reader);
         isNewByIndex[rowIndex] = !row.isStored();
-        replaceRow(row, readValues(reader));
+        InternalRowSinks.replaceRow(row, InternalRowSinks.readValues(reader));
       }
     }
   }
@@ -73,27 +73,10 @@ public final class PageInternalRowWriter implements InternalRowWriter {
     this.tables = tables;
   }
 
-  /** Gives {@code row} one value per column, or deletes it if {@code values} is empty. */
-  static void replaceRow(RowEditor row, List<Value> values) {
-    for (int index = 0; index < values.size(); index++) {
-      row.setValue(index, values.get(index));
-    }
-    if (values.isEmpty()) {
-      row.deleteRow();
-    } else {
-      row.insertRow();
-    }
-  }
-
   @Override
   public void putRow(String tableName, @Nullable Object... values) {
     Rows rows = getRows(tableName);
-    List<String> keyNames = rows.table.keyColumnNames();
-    @Nullable Object[] key = keyNames.isEmpty() ? new Object[] {1} : new Object[keyNames.size()];
-    for (int index = 0; index < keyNames.size(); index++) {
-      key[index] = values[rows.table.columnNames().indexOf(keyNames.get(index))];
-    }
-    addRecord(rows, key, values);
+    addRecord(rows, rows.table.selectKey(values), values);
   }
 
   @Override
@@ -133,20 +116,7 @@ public final class PageInternalRowWriter implements InternalRowWriter {
 
   private static void addRecord(Rows rows, @Nullable Object[] key, @Nullable Object[] values) {
     ByteWriter record = rows.records.startRecord();
-    writeValues(key, record);
-    writeValues(values, record);
-  }
-
-  private static void writeValues(@Nullable Object[] values, ByteWriter record) {
-    record.writeVarint(values.length);
-    for (Object value : values) {
-      ValueCodec.writeValue(Statement.toValue(value), record);
-    }
-  }
-
-  private static List<Value> readValues(ByteReader reader) {
-    Value[] values = new Value[reader.readInt("valueCount")];
-    Arrays.setAll(values, index -> ValueCodec.readValue(reader));
-    return Arrays.asList(values);
+    InternalRowSinks.writeValues(key, record);
+    InternalRowSinks.writeValues(values, record);
   }
 }

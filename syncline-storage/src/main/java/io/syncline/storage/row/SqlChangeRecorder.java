@@ -66,7 +66,7 @@ public final class SqlChangeRecorder implements AutoCloseable {
               .equals(row.oldValues())) {
         throw new PageWriteAbortedException("another connection changed table " + table.name());
       }
-      PageInternalRowWriter.replaceRow(editor, row.newValues());
+      InternalRowSinks.replaceRow(editor, row.newValues());
     }
   }
 

@@ -1,5 +1,8 @@
 package io.syncline.sync.protocol;
 
+import io.syncline.storage.log.Entry;
+import org.jspecify.annotations.Nullable;
+import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.ByteSource;
 import io.syncline.storage.log.BatchCursor;
@@ -18,8 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * The logged batches of one merge. Their bodies move to a temporary file if they are large. Used by
- * one thread at a time.
+ * The logged batches of one merge. Their bodies move to a temporary file if they are large, or stay
+ * in the log. Used by one thread at a time.
  */
 final class BatchSelection implements AutoCloseable {
   /** The log itself reads the body of a larger batch on demand. */
@@ -29,15 +32,29 @@ final class BatchSelection implements AutoCloseable {
   private static final int MAX_BATCH_COUNT = 250_000;
   private static final long MAX_BYTES = 128 << 20;
 
+  /** A smaller body can share its record of the log with many others, so it is always copied. */
+  private static final int MIN_LOGGED_BODY_BYTES = 64 << 10;
+
+  /** The copied part of a body that stays in the log. It usually includes the author's cut. */
+  private static final int PREFIX_BYTES = 4 << 10;
+
   private final SpillBuffer buffer;
+  private final boolean leavesBodiesInLog;
   private final RecordArena bodies;
   private final List<Batch> batches = new ArrayList<>();
   private final Map<Long, Long> startOffsets = new HashMap<>();
   private final VersionVector endOffsets = new VersionVector();
   private long editCount;
   private long byteCount;
+  private long copiedByteCount;
+  private @Nullable LogReader reader;
 
-  BatchSelection(Path spillDirectory) {
+  /** The body that was last read from the log, and its batch's interval. */
+  private Map.@Nullable Entry<Interval, ByteSource> loadedBody;
+
+  /** With {@code leavesBodiesInLog}, only small batches count for the limit of bytes. */
+  BatchSelection(Path spillDirectory, boolean leavesBodiesInLog) {
+    this.leavesBodiesInLog = leavesBodiesInLog;
     buffer = new SpillBuffer(spillDirectory, MAX_HEAP_BYTES);
     bodies = new RecordArena(buffer);
   }
@@ -58,6 +75,7 @@ final class BatchSelection implements AutoCloseable {
   /** Returns a cursor over the batches in {@code intervals}. Any earlier cursor has ended. */
   BatchCursor openCursor(LogReader reader, List<Interval> intervals) {
     intervals.forEach(interval -> startOffsets.put(interval.streamId(), interval.startOffset()));
+    this.reader = reader;
     return reader.openBatchCursor(intervals);
   }
 
@@ -80,10 +98,11 @@ final class BatchSelection implements AutoCloseable {
    */
   boolean addBatch(LoggedBatch logged, long maxEditCount) {
     long size = logged.encoded().getSize();
+    boolean staysInLog =
+        leavesBodiesInLog && size >= MIN_LOGGED_BODY_BYTES && byteCount + size > MAX_HEAP_BYTES;
     boolean isFull =
-        byteCount + size > MAX_BYTES
-            || size > MAX_COPIED_BATCH_BYTES
-            || batches.size() == MAX_BATCH_COUNT;
+        batches.size() == MAX_BATCH_COUNT
+            || (!staysInLog && (copiedByteCount + size > MAX_BYTES || size > MAX_COPIED_BATCH_BYTES));
     if (isFull && !batches.isEmpty()) {
       return false;
     }
@@ -91,7 +110,14 @@ final class BatchSelection implements AutoCloseable {
     if (editCount + batch.header().editCount() > maxEditCount && !batches.isEmpty()) {
       return false;
     }
-    batches.add(size > MAX_COPIED_BATCH_BYTES ? batch : copyBody(batch));
+    ByteSource body = batch.body();
+    if (staysInLog) {
+      body = referToLog(body, getInterval(logged));
+    } else {
+      body = size > MAX_COPIED_BATCH_BYTES ? body : copyBytes(body.readAll());
+      copiedByteCount += size;
+    }
+    batches.add(new Batch(batch.header(), batch.hash(), body));
     startOffsets.put(logged.streamId(), logged.endOffset());
     endOffsets.setHead(
         new StreamHead(batch.header().getPartitionId(), logged.streamId(), logged.endOffset()));
@@ -106,13 +132,31 @@ final class BatchSelection implements AutoCloseable {
         logged.streamId(), startOffsets.getOrDefault(logged.streamId(), 0L), logged.endOffset());
   }
 
-  private Batch copyBody(Batch batch) {
-    byte[] body = batch.body().readAll();
-    bodies.startRecord().writeBytes(body);
-    return new Batch(
-        batch.header(),
-        batch.hash(),
-        new CopiedBody(bodies, bodies.getRecordCount() - 1, body.length));
+  private ByteSource copyBytes(byte[] bytes) {
+    bodies.startRecord().writeBytes(bytes);
+    return new CopiedBody(bodies, bodies.getRecordCount() - 1, bytes.length);
+  }
+
+  private ByteSource referToLog(ByteSource body, Interval interval) {
+    long size = body.getSize();
+    ByteSource prefix = copyBytes(body.read(0, (int) Math.min(PREFIX_BYTES, size)));
+    return ByteSource.of(
+        size,
+        (offset, length) ->
+            (offset + length <= prefix.getSize() ? prefix : loadBody(interval, size))
+                .read(offset, length));
+  }
+
+  private ByteSource loadBody(Interval interval, long size) {
+    if (loadedBody == null || !loadedBody.getKey().equals(interval)) {
+      LoggedBatch logged =
+          Objects.requireNonNull(reader).openBatchCursor(List.of(interval)).readNextBatch();
+      if (logged == null || logged.endOffset() != interval.endOffset()) {
+        throw new SynclineException("log.db was truncated during a merge; retry");
+      }
+      loadedBody = Map.entry(interval, logged.encoded().skip(logged.encoded().getSize() - size));
+    }
+    return loadedBody.getValue();
   }
 
   @Override

@@ -70,14 +70,31 @@ class BatchSelectionTest {
   }
 
   @Test
+  void readsAnyRangeOfBodiesThatStayInTheLog() {
+    List<Batch> batches = selectBatches(Long.MAX_VALUE, /* leavesBodiesInLog= */ true).getBatches();
+
+    assertThat(batches).hasSize(BATCH_COUNT);
+    for (int index = BATCH_COUNT - 1; index >= 0; index--) {
+      ByteSource expected = Batch.decode(encodeBatch(index)).body();
+      for (int offset : List.of(0, 4_090, 4_096, BODY_BYTES - 10)) {
+        assertThat(batches.get(index).body().read(offset, 10)).isEqualTo(expected.read(offset, 10));
+      }
+    }
+  }
+
+  @Test
   void stopsAtEditCountButTakesOneBatch() {
     assertThat(selectBatches(250_000).getEndOffsets()).isEqualTo(Map.of(STREAM_ID, 4L));
     assertThat(selectBatches(1).getEndOffsets()).isEqualTo(Map.of(STREAM_ID, 2L));
   }
 
   private BatchSelection selectBatches(long maxEditCount) {
+    return selectBatches(maxEditCount, /* leavesBodiesInLog= */ false);
+  }
+
+  private BatchSelection selectBatches(long maxEditCount, boolean leavesBodiesInLog) {
     List<Interval> intervals = List.of(new Interval(STREAM_ID, 0, 2 * BATCH_COUNT));
-    BatchSelection selection = new BatchSelection(directory);
+    BatchSelection selection = new BatchSelection(directory, leavesBodiesInLog);
     selections.add(selection);
     BatchCursor cursor = selection.openCursor(log.getReader(), intervals);
     LoggedBatch batch;

@@ -1,0 +1,332 @@
+package io.syncline.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import io.syncline.core.row.DeletedRow;
+import io.syncline.core.row.RowState;
+import java.util.Set;
+import io.syncline.core.row.Timestamp;
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.schema.Catalog;
+import java.util.Collections;
+import java.util.function.Consumer;
+import io.syncline.pages.sqlite.Database;
+import java.util.Deque;
+import java.util.stream.LongStream;
+import java.util.Map;
+import io.syncline.storage.merge.MergeResult;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.syncline.storage.merge.PassOptions;
+import java.nio.file.Path;
+import java.util.Random;
+import io.syncline.storage.row.RowClockStore;
+import java.util.SplittableRandom;
+import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.merge.StorageExecutors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import io.syncline.storage.merge.WriterChoice;
+import io.syncline.storage.merge.WriterMode;
+import java.util.List;
+
+/**
+ * Gives two copies of one site random schemas and backlogs. One merges in a pass while other
+ * connections commit. The other repeats those commits first, and then merges with SQL.
+ */
+class MergePassFuzzTest {
+  private static final int ROUND_COUNT = 7;
+
+  private final Deque<Event> pendingEvents = new ArrayDeque<>();
+  private final List<Event> finishedEvents = new ArrayList<>();
+  private final List<Batch> undelivered = new ArrayList<>();
+  private final List<Batch> delivered = new ArrayList<>();
+  private final List<Batch> published = new ArrayList<>();
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private Random random;
+  private RandomTables tables;
+  private ReplicaFixture fleet;
+  private List<Replica> authors;
+  private Copy sqlSite;
+  private Copy passSite;
+  private List<String> chainsBeforeMerge;
+  private Replica markerAuthor;
+  private boolean isInEvent;
+  private boolean haveSameCommits = true;
+
+  @TempDir Path directory;
+
+  /** {@code other} stands for another process of the site. */
+  private record Copy(Replica replica, Replica other, Database application) {}
+
+  /** {@code canAbortPass} if the SQL writer may take the merge instead. */
+  private record Event(Consumer<Copy> action, boolean canAbortPass) {}
+
+  @AfterEach
+  void closeSites() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("syncline.pass.firstSeed", 0);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("syncline.pass.seedCount", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void passEqualsSqlWriter(long seed) {
+    createSites(seed);
+    double withheldFraction = random.nextBoolean() ? 0 : 0.15;
+    int migrationRound = 1 + random.nextInt(ROUND_COUNT);
+    for (long round = 1; round <= ROUND_COUNT; round++) {
+      if (round == migrationRound) {
+        fleet.publishMigration(tables.generateMigration());
+      }
+      for (int count = random.nextInt(4); count > 0; count--) {
+        runOnBothSites(generateEvent());
+      }
+      writeBatches(1 + random.nextInt(8));
+      mergeBacklog(round, round == ROUND_COUNT ? 0 : withheldFraction);
+      assertSitesAgree();
+      assertThat(new RowClockStore(passSite.application).findCorruptTables(getCatalog())).isEmpty();
+      if (random.nextInt(3) == 0) {
+        passSite.replica.compactRowClocks();
+      }
+    }
+    assertNoBlockIsLeaked();
+  }
+
+  /**
+   * What a row's edits have seen and replaced, and the ids of held bodies, depend on which batches
+   * share a commit.
+   */
+  private void assertSitesAgree() {
+    WriterComparison.assertSitesAgree(
+        passSite.replica,
+        sqlSite.replica,
+        haveSameCommits ? Set.of("_syncline_seen") : Set.of("_syncline_seen", "_syncline_body", "_syncline_held", "_syncline_sealed"),
+        haveSameCommits ? MergePassFuzzTest::sortColumnTimes : MergePassFuzzTest::omitReplacedTimes);
+    assertEqualResults("SELECT hex(hash), error FROM _syncline_held ORDER BY 1");
+    if (haveSameCommits) { // The column times in a record have no defined order.
+      assertEqualResults("SELECT table_id, row_key, length(record) FROM _syncline_seen");
+    }
+  }
+
+  private void assertEqualResults(String query) {
+    assertThat(ReplicaFixture.queryRows(passSite.replica, query))
+        .containsExactlyElementsOf(ReplicaFixture.queryRows(sqlSite.replica, query));
+  }
+
+  private static RowState sortColumnTimes(RowState clock) {
+    DeletedRow deleted = clock.deletedRow();
+    return clock.withDeletedRow(
+        new DeletedRow(
+            deleted.rowTime(),
+            deleted.columnTimes().stream()
+                .sorted(Comparator.comparingInt(DeletedRow.ColumnTime::columnId))
+                .toList(),
+            deleted.isReplacement(),
+            deleted.targetPartitionId()));
+  }
+
+  private static RowState omitReplacedTimes(RowState clock) {
+    return new RowState(
+        clock.key(),
+        clock.insertTime(),
+        clock.deleteTime(),
+        clock.cells().stream().map(cell -> cell.withReplacedTime(Timestamp.ZERO)).toList());
+  }
+
+  private void createSites(long seed) {
+    random = new Random(new SplittableRandom(seed).nextLong());
+    tables = new RandomTables(random);
+    fleet = new ReplicaFixture(directory);
+    resources.add(fleet);
+    fleet.publishMigration(tables.generateSchema());
+    // Headquarters, whose id is 1, lists the late edits of every author.
+    Replica first = fleet.createReplica();
+    Replica second = fleet.createReplica();
+    boolean isHeadquarters = random.nextBoolean();
+    authors = List.of(isHeadquarters ? second : first, fleet.createReplica(), fleet.createReplica());
+    markerAuthor = fleet.createReplica();
+    Replica sqlReplica = isHeadquarters ? first : second;
+    Replica passReplica =
+        Replica.create(directory.resolve("pass.db"), sqlReplica.getSiteId(), fleet);
+    resources.add(passReplica);
+    fleet.applyMigrations(passReplica);
+    long sortHeapSize = List.of(0L, 4_096L, PassOptions.DEFAULT_SORT_HEAP_SIZE).get(random.nextInt(3));
+    passReplica
+        .setWriterMode(WriterMode.PAGE)
+        .setPassOptions(new PassOptions(true, sortHeapSize))
+        .setExecutors(
+            random.nextInt(5) == 0
+                ? StorageExecutors.PARALLEL
+                : new StorageExecutors(this::runTaskAndEvent, 1 + random.nextInt(2), Runnable::run));
+    sqlSite = openCopy(sqlReplica.setWriterMode(WriterMode.SQL));
+    passSite = openCopy(passReplica);
+  }
+
+  private Copy openCopy(Replica replica) {
+    Path file = replica.getDatabase().getFile();
+    Copy copy =
+        new Copy(
+            replica,
+            Replica.open(file, fleet).setWriterMode(WriterMode.SQL),
+            Database.open(file, fleet));
+    copy.application.executeScript("PRAGMA busy_timeout = 0; PRAGMA synchronous = OFF");
+    resources.addAll(0, List.of(copy.other, copy.application));
+    return copy;
+  }
+
+  private Catalog getCatalog() {
+    return sqlSite.replica.getSchema().getCatalog();
+  }
+
+  /** The authors see each other's edits, and those of the site, at random times. */
+  private void writeBatches(int count) {
+    for (int index = 0; index < count; index++) {
+      Replica author = authors.get(random.nextInt(authors.size()));
+      if (random.nextBoolean()) {
+        author.mergeBatches(published, Map.of());
+        replayQuarantine(author);
+      }
+      if (random.nextInt(6) == 0) {
+        fleet.applyMigrations(author);
+      }
+      fleet.executeSql(
+          author,
+          tables.generateTransaction(
+              author.getSchema().getCatalog(), random.nextBoolean() ? 4 : 80));
+      List<Batch> batches = sealBatches(author);
+      undelivered.addAll(batches);
+      published.addAll(batches);
+    }
+  }
+
+  private static List<Batch> sealBatches(Replica site) {
+    long sequence = site.getSealedBatches().getChainHead().sequence();
+    return site.getSealedBatches().listBatches(sequence, site.sealEdits().size()).stream()
+        .map(batch -> Batch.decode(batch.getEncoded().readAll()))
+        .toList();
+  }
+
+  private Event generateEvent() {
+    int kind = random.nextInt(20);
+    if (kind == 0) {
+      return new Event(site -> fleet.applyMigrations(site.other), true);
+    } else if (kind == 1) {
+      return new Event(this::sealEdits, true);
+    } else if (kind == 2 && !undelivered.isEmpty()) {
+      List<Batch> batches = List.of(undelivered.get(random.nextInt(undelivered.size())));
+      return new Event(site -> site.other.mergeBatches(batches, Map.of()), true);
+    }
+    Catalog catalog = getCatalog();
+    String sql = tables.generateTransaction(catalog, random.nextInt(5) == 0 ? 40 : 3);
+    return new Event(
+        site -> {
+          if (site.other.getSchema().getVersion() == catalog.getVersion()) {
+            site.application.executeScript(sql);
+          }
+        },
+        false);
+  }
+
+  private void sealEdits(Copy site) {
+    List<Batch> batches = sealBatches(site.other);
+    if (site.equals(sqlSite)) {
+      published.addAll(batches);
+    }
+  }
+
+  private void runOnBothSites(Event event) {
+    fleet.advanceClock(10);
+    event.action.accept(passSite);
+    event.action.accept(sqlSite);
+  }
+
+  /** Delivers the backlog in any order, with duplicates, and without a fraction of it. */
+  private void mergeBacklog(long round, double withheldFraction) {
+    List<Batch> batches = new ArrayList<>(undelivered);
+    haveSameCommits &= !batches.removeIf(batch -> random.nextDouble() < withheldFraction);
+    undelivered.removeAll(batches);
+    delivered.stream().filter(batch -> random.nextInt(10) == 0).forEach(batches::add);
+    delivered.addAll(batches);
+    Collections.shuffle(batches, random);
+    Stream.generate(this::generateEvent).limit(random.nextInt(8)).forEach(pendingEvents::add);
+    // Saves during the merge can precede the backlog's last edits.
+    long delayMillis = random.nextBoolean() ? 500 : -1_500;
+
+    fleet.advanceClock(delayMillis);
+    chainsBeforeMerge = readChains();
+    MergeResult result = passSite.replica.mergeBatches(batches, Map.of(1L, round));
+    pendingEvents.clear();
+    finishedEvents.forEach(event -> event.action.accept(sqlSite));
+    sqlSite.replica.mergeBatches(batches, Map.of(1L, round));
+    fleet.advanceClock(2_000);
+
+    if (finishedEvents.stream().noneMatch(Event::canAbortPass)) {
+      assertThat(result.findWriterChoice().map(WriterChoice::reason).orElse(""))
+          .doesNotContain("aborted");
+    } else {
+      haveSameCommits = false;
+    }
+    finishedEvents.clear();
+    // Only a merge that applies a batch is certain to reconcile the outbox.
+    Batch marker = fleet.commitBatch(markerAuthor, "INSERT INTO marker VALUES (" + round + ")");
+    for (Replica site : List.of(passSite.replica, sqlSite.replica)) {
+      replayQuarantine(site);
+      site.mergeBatches(List.of(marker), Map.of());
+    }
+  }
+
+  private static void replayQuarantine(Replica site) {
+    while (site.replayBatches().hasProgress()) {
+      // Each step can unblock further batches.
+    }
+  }
+
+  /** Runs an event after some of the tasks that end outside the write lock, until the commit. */
+  private void runTaskAndEvent(Runnable task) {
+    task.run();
+    if (isInEvent
+        || pendingEvents.isEmpty()
+        || random.nextInt(3) == 0
+        || !readChains().equals(chainsBeforeMerge)
+        || isWriteLockHeld()) {
+      return;
+    }
+    isInEvent = true;
+    Event event = pendingEvents.remove();
+    event.action.accept(passSite);
+    finishedEvents.add(event);
+    chainsBeforeMerge = readChains();
+    isInEvent = false;
+  }
+
+  private List<String> readChains() {
+    return ReplicaFixture.queryRows(passSite.other, "SELECT hex(record) FROM _syncline_chain");
+  }
+
+  private boolean isWriteLockHeld() {
+    try {
+      passSite.application.executeScript("BEGIN IMMEDIATE; COMMIT");
+      return false;
+    } catch (StorageException e) {
+      assertThat(e.isBusy()).as(e.getMessage()).isTrue();
+      return true;
+    }
+  }
+
+  private void assertNoBlockIsLeaked() {
+    Database database = passSite.application;
+    database.runInTransaction(
+        () -> getCatalog().getTables().forEach(new RowClockStore(database)::deleteClocks));
+    assertThat(database.queryLong("SELECT count(*) FROM _syncline_clock_block")).isZero();
+  }
+}

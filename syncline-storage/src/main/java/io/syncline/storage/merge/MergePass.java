@@ -1,0 +1,328 @@
+package io.syncline.storage.merge;
+
+import io.syncline.pages.StreamTransaction;
+import io.syncline.core.batch.Batch;
+import java.util.function.BiConsumer;
+import io.syncline.storage.row.CommitListener;
+import io.syncline.storage.component.ComponentTable;
+import java.util.concurrent.ConcurrentHashMap;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.pages.DuplicateKeysException;
+import io.syncline.core.codec.Hash;
+import io.syncline.storage.row.InternalRowSinks;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.syncline.pages.PageWriter;
+import io.syncline.storage.registry.ReplicaComponents;
+import io.syncline.core.row.RowKey;
+import java.util.Set;
+import io.syncline.storage.row.SqlChangeRecorder;
+import io.syncline.storage.row.StreamedClocks;
+import io.syncline.storage.row.StreamedTableWriter;
+import io.syncline.core.schema.Table;
+
+/**
+ * Merges any number of batches in one commit of the page writer, in bounded memory. Workers resolve
+ * the {@link SortedChanges} of each table in key order without the write lock, and stream the rows,
+ * their clocks and the observers' rows.
+ *
+ * <p>A row whose inputs change afterwards is <em>repeated</em>: all that was written for it is
+ * retracted, and it is merged again. That happens if an application saves it, if an UPDATE finds it
+ * absent, or if one of its batches is omitted because it updates a row that has not arrived.
+ */
+final class MergePass {
+  /** Each worker holds several copies of its largest record. */
+  private static final long MAX_CONCURRENT_RECORD_BYTES = Runtime.getRuntime().maxMemory() / 48;
+
+  /** The first attempt finds all duplicates, unless an application commits another meanwhile. */
+  private static final int MAX_COMMIT_ATTEMPT_COUNT = 8;
+
+  /** The ledger has the rows that depend on the last commit under this id, which no table has. */
+  private static final int COMMIT_TABLE_ID = Integer.MAX_VALUE;
+
+  private final PageCommitter committer;
+  private final MergeStores stores;
+  private final SortedChanges changes;
+  private final Selection selection;
+  private final PassOutput.Ledger ledger;
+  private final Set<Hash> unreadyHashes = ConcurrentHashMap.newKeySet();
+  private final List<Batch> initialBatches;
+  private List<Batch> batches;
+
+  /** The rows to repeat next. Guarded by this instance. */
+  private RowKeySet staleKeys;
+
+  private @Nullable StreamedClocks clocks;
+
+  /** The scheduler's part in a pass. */
+  interface Selection {
+    /** Returns whether an UPDATE of a row that may not have arrived excludes its batch. */
+    boolean checksRows();
+
+    /** Returns the batches that can apply without {@code hashes}. */
+    List<Batch> selectBatchesWithout(Set<Hash> hashes);
+
+    /** Records {@code applied} with SQL on Syncline's own tables. */
+    void recordBatches(List<Batch> applied);
+  }
+
+  private enum Round {
+    FIRST,
+    REPETITION,
+    /** The set of batches is final, and the merge connection shows the snapshot. */
+    REBASE
+  }
+
+  /** {@code changes} has the rows of {@code batches}, and perhaps those of others. */
+  MergePass(
+      PageCommitter committer, SortedChanges changes, List<Batch> batches, Selection selection) {
+    this.committer = committer;
+    this.changes = changes;
+    this.batches = batches;
+    this.selection = selection;
+    initialBatches = batches;
+    stores = committer.stores;
+    ledger = new PassOutput.Ledger(changes.getSpace());
+    staleKeys = new RowKeySet(changes.getSpace());
+  }
+
+  /**
+   * Commits the batches that can apply, and returns them.
+   *
+   * @throws PageWriteAbortedException if nothing was committed, and the SQL writer may succeed
+   * @throws MissingRowException if nothing was committed, because most edits await missing rows
+   */
+  List<Batch> mergeBatches(PageWriter pageWriter, long maxFrameCount, MergeResult result) {
+    changes.retainBatches(batches);
+    List<Integer> tableIds = changes.listTableIds();
+    tableIds.forEach(committer::prepareTable);
+    try (StreamTransaction transaction = pageWriter.beginStreamTransaction(this::readSnapshot)) {
+      committer.configureTransaction(transaction, maxFrameCount);
+      committer.resolveTables(
+          tableIds, getParallelism(), (id, reader) -> mergeTable(id, reader, transaction));
+      do {
+        transaction.awaitRows();
+        omitUnreadyBatches();
+      } while (tryRepeatRows(Round.REPETITION, transaction));
+      committer.closeReaders();
+      recordBookkeeping(transaction);
+      commitPages(transaction, result);
+    }
+    return batches;
+  }
+
+  private void readSnapshot() {
+    committer.indexUnsealedEdits();
+    clocks = new StreamedClocks(stores.database);
+  }
+
+  private int getParallelism() {
+    long fittingCount = MAX_CONCURRENT_RECORD_BYTES / Math.max(1, changes.getMaxRecordSize());
+    return (int) Math.max(1, Math.min(stores.executors.parallelism(), fittingCount));
+  }
+
+  private void mergeTable(int tableId, Database reader, StreamTransaction transaction) {
+    Table table = committer.catalog.getTable(tableId);
+    try (TablePass pass = new TablePass(table, Round.FIRST, reader, transaction)) {
+      pass.cursor.forEachKey(pass::mergeRow);
+      pass.finishTable();
+    }
+    if (!table.isDropped()) {
+      transaction.flushTable(table.getName());
+    }
+  }
+
+  private synchronized void addStaleKey(int tableId, RowKey key) {
+    if (changes.countRows(tableId) > 0) {
+      staleKeys.addKey(tableId, key);
+    }
+  }
+
+  private synchronized RowKeySet takeStaleKeys() {
+    RowKeySet keys = staleKeys;
+    staleKeys = new RowKeySet(changes.getSpace());
+    return keys;
+  }
+
+  /** Drops the batches that update missing rows, and those that depend on them. */
+  private void omitUnreadyBatches() {
+    if (!hasUnreadyBatch()) {
+      return;
+    }
+    batches = selection.selectBatchesWithout(unreadyHashes);
+    if (hasUnreadyBatch()) {
+      throw new IllegalStateException("the scheduler has selected an omitted batch");
+    } else if (2 * Batch.countEdits(batches) <= Batch.countEdits(initialBatches)) {
+      throw new MissingRowException(); // A new pass costs less than the repetition.
+    }
+    for (Batch batch : changes.retainBatches(batches)) {
+      batch.forEachRow((tableId, row) -> addStaleKey(tableId, row.key()));
+    }
+  }
+
+  private boolean hasUnreadyBatch() {
+    return batches.stream().anyMatch(batch -> unreadyHashes.contains(batch.hash()));
+  }
+
+  /** Returns false if no row was stale. */
+  private boolean tryRepeatRows(Round round, StreamTransaction transaction) {
+    try (RowKeySet keys = takeStaleKeys()) {
+      List<Integer> tableIds = keys.listTableIds();
+      BiConsumer<Integer, Database> repeater =
+          (tableId, reader) -> {
+            try (TablePass pass =
+                new TablePass(committer.catalog.getTable(tableId), round, reader, transaction)) {
+              keys.forEachKey(tableId, pass::mergeRow);
+              pass.finishTable();
+            }
+          };
+      if (round == Round.REBASE) {
+        tableIds.forEach(tableId -> repeater.accept(tableId, stores.database));
+      } else {
+        committer.resolveTables(tableIds, getParallelism(), repeater);
+      }
+      return !tableIds.isEmpty();
+    }
+  }
+
+  private void recordBookkeeping(StreamTransaction transaction) {
+    SqlMergeOutput output = new SqlMergeOutput(stores.database, /* isDeferred= */ false);
+    for (ComponentTable table : ReplicaComponents.listTables()) {
+      if (table.counterName() != null) {
+        output.addToCounter(table, transaction.getRowCountChange(table.name()));
+      }
+    }
+    try (SqlChangeRecorder recorder = committer.openRecorder()) {
+      recorder
+          .recordChanges(
+              () -> {
+                ledger.replaySqlWrites(output);
+                output.flushWrites();
+                selection.recordBatches(batches);
+              })
+          .forEach(transaction::putRows);
+    }
+  }
+
+  /** Exempts duplicates from their unique indexes, also those that saves create meanwhile. */
+  private void commitPages(StreamTransaction transaction, MergeResult result) {
+    long maxClock = batches.stream().mapToLong(batch -> batch.header().maxClock()).max().orElse(0);
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        committer.commitPages(transaction, () -> rebaseRows(maxClock, transaction), result);
+        return;
+      } catch (DuplicateKeysException e) {
+        if (attemptCount == MAX_COMMIT_ATTEMPT_COUNT) {
+          throw e;
+        }
+        committer.exemptKeys(e.getKeysByIndexName());
+        transaction.acceptSchemaChange();
+      }
+    }
+  }
+
+  /** Accounts for the commits since the previous call, which count as made before the merge. */
+  private void rebaseRows(long maxClock, StreamTransaction transaction) {
+    committer
+        .indexSavedKeys()
+        .forEach((tableId, keys) -> keys.forEach(key -> addStaleKey(tableId, key)));
+    tryRepeatRows(Round.REBASE, transaction);
+    do {
+      transaction.awaitRows();
+    } while (tryRepeatRows(Round.REBASE, transaction));
+    try (PassOutput output = openOutput(COMMIT_TABLE_ID, transaction)) {
+      output.retractRow();
+      Objects.requireNonNull(clocks).writeRuns(stores.database, output);
+      committer.writeCommitRows(maxClock, output);
+    }
+  }
+
+  private PassOutput openOutput(int tableId, StreamTransaction transaction) {
+    return new PassOutput(
+        ledger, tableId, new InternalRowSinks(transaction, committer.internalTables));
+  }
+
+  /** Merges ascending keys of one table, on one thread. */
+  private final class TablePass implements AutoCloseable {
+    final SortedChanges.Cursor cursor;
+    private final Table table;
+    private final Round round;
+    private final PassOutput output;
+    private final CommitListener listener;
+    private final boolean checksRows;
+
+    /** Null for a dropped table. */
+    private final @Nullable TableMerger merger;
+
+    TablePass(Table table, Round round, Database reader, StreamTransaction transaction) {
+      this.table = table;
+      this.round = round;
+      cursor = changes.openCursor(table);
+      output = openOutput(table.getId(), transaction);
+      listener = committer.getListener(table);
+      checksRows = round != Round.REBASE && selection.checksRows();
+      boolean isFirst = round == Round.FIRST;
+      merger =
+          table.isDropped()
+              ? null
+              : new TableMerger(
+                  reader,
+                  table,
+                  Objects.requireNonNull(clocks)
+                      .openCursor(
+                          table,
+                          reader,
+                          output.getPermanentRows(),
+                          isFirst ? changes.countRows(table.getId()) : 0),
+                  new StreamedTableWriter(
+                      table, transaction, !isFirst, key -> addStaleKey(table.getId(), key)),
+                  listener,
+                  output,
+                  committer.observer);
+    }
+
+    void mergeRow(RowKey key) {
+      TableChanges row = cursor.foldRow(key);
+      if (round == Round.REBASE && row.rows().isEmpty()) {
+        return;
+      }
+      output.startRow(key);
+      if (round != Round.FIRST) {
+        output.retractRow();
+        listener.onRowRetraction(table, key);
+      }
+      if (!row.droppedRows().isEmpty()) {
+        committer.observer.observeDroppedValues(table, row.droppedRows(), output);
+      }
+      if (merger == null) {
+        return;
+      } else if (row.rows().isEmpty()) {
+        if (round == Round.REPETITION) {
+          merger.restoreRow(key);
+        }
+        return;
+      }
+      for (int index :
+          merger.tryMergeReceivedRow(
+              row.rows().get(0), row.unfoldedRows(), stores.unsealedRows, checksRows)) {
+        unreadyHashes.add(cursor.getBatch(index).hash());
+      }
+    }
+
+    void finishTable() {
+      if (merger != null) {
+        merger.finishTable();
+      }
+    }
+
+    @Override
+    public void close() {
+      try (output) {
+        if (merger != null) {
+          merger.close();
+        }
+      }
+    }
+  }
+}

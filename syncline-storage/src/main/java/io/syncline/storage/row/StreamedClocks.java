@@ -1,0 +1,144 @@
+package io.syncline.storage.row;
+
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentSkipListMap;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.io.Reader;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
+/**
+ * The row clocks of one pass. Each cursor reads the stored clocks, and streams the blocks of one new
+ * run without retaining them. A later cursor's run overrides an earlier one's. Thread-safe, except
+ * that one thread at a time may use a table.
+ */
+public final class StreamedClocks {
+  /** The typical size of a row's entry, for choosing the runs that a new one absorbs. */
+  private static final long BYTES_PER_ROW = 20;
+
+  private final AtomicLong lastBlockId;
+  private final AtomicLong lastKeyPosition;
+  private final boolean recordsKeys;
+  private final Map<Integer, TableChange> changesByTableId = new ConcurrentSkipListMap<>();
+
+  /** {@code addedRuns} has the oldest first, and their ids are not assigned yet. */
+  private record TableChange(List<ClockRun> addedRuns, List<ClockRun> absorbedRuns) {}
+
+  /** {@code database} must show the snapshot of the pass. */
+  public StreamedClocks(Database database) {
+    ChangedKeyLog keyLog = new ChangedKeyLog(database);
+    recordsKeys = keyLog.isRecording();
+    lastBlockId = new AtomicLong(TableRuns.readLastBlockId(database));
+    lastKeyPosition = new AtomicLong(recordsKeys ? keyLog.getLastPosition() : 0);
+  }
+
+  /**
+   * Opens a cursor whose reads and writes together ascend. Its run also takes the clocks of the
+   * stored runs that a compaction would merge with a run of {@code expectedRowCount} rows, which
+   * must be 0 for each cursor but the table's first.
+   */
+  public RowClocks.Cursor openCursor(
+      Table table, Database reader, InternalRowWriter output, long expectedRowCount) {
+    TableRuns stored = new TableRuns(reader, table.getId(), lastBlockId, lastKeyPosition);
+    int absorbedCount =
+        expectedRowCount == 0
+            ? 0
+            : new ClockCompactor(stored).countDueRuns(expectedRowCount * BYTES_PER_ROW, Long.MAX_VALUE);
+    return new StreamingCursor(table, stored, absorbedCount, output);
+  }
+
+  /** Writes the list of runs, given the stored one in {@code database}. It can be repeated. */
+  public void writeRuns(Database database, InternalRowWriter output) {
+    changesByTableId.forEach(
+        (tableId, change) -> {
+          TableRuns runs = new TableRuns(database, tableId, lastBlockId, lastKeyPosition);
+          runs.getRuns().removeAll(change.absorbedRuns);
+          change.addedRuns.forEach(runs::addRun);
+          runs.writeChanges(output);
+        });
+  }
+
+  private final class StreamingCursor extends RowClocks.Cursor {
+    private final Table table;
+    private final TableRuns stored;
+    private final List<ClockRun> absorbedRuns;
+    private final InternalRowWriter output;
+    private final ClockRunWriter writer;
+    private final ClockScanner absorbed;
+    private ClockBlock.@Nullable Reader absorbedEntry;
+
+    StreamingCursor(Table table, TableRuns stored, int absorbedCount, InternalRowWriter output) {
+      super(table, stored, absorbedCount);
+      this.table = table;
+      this.stored = stored;
+      this.output = output;
+      absorbedRuns = List.copyOf(stored.getRuns().subList(0, absorbedCount));
+      absorbed = new ClockScanner(absorbedRuns, RowKey.MINIMUM, stored::readBlock);
+      absorbedEntry = absorbed.readEntry();
+      writer =
+          new ClockRunWriter(
+              block -> {
+                long blockId = lastBlockId.incrementAndGet();
+                TableRuns.putBlock(output, blockId, block);
+                return blockId;
+              });
+    }
+
+    @Override
+    public @Nullable RowState findClock(RowKey key) {
+      ClockBlock.Reader entry = copyEntriesBefore(key);
+      if (entry == null) {
+        return super.findClock(key);
+      }
+      return entry.isRecordEmpty() ? null : entry.readClock(table, key);
+    }
+
+    @Override
+    ClockRunWriter getWriter(RowKey key) {
+      if (copyEntriesBefore(key) != null) {
+        absorbedEntry = absorbed.readEntry();
+      }
+      return writer;
+    }
+
+    /** Returns the absorbed entry of {@code key}, if any. A null key copies all entries. */
+    private ClockBlock.@Nullable Reader copyEntriesBefore(@Nullable RowKey key) {
+      for (ClockBlock.Reader entry = absorbedEntry; entry != null; entry = absorbedEntry) {
+        int order = key == null ? -1 : entry.compareKey(key.getBytes());
+        if (order >= 0) {
+          return order == 0 ? entry : null;
+        } else if (!entry.isRecordEmpty() || absorbedRuns.size() < stored.getRuns().size()) {
+          entry.copyEntry(writer);
+        }
+        absorbedEntry = absorbed.readEntry();
+      }
+      return null;
+    }
+
+    @Override
+    ChangedKeyLog.@Nullable BlockWriter openKeyWriter() {
+      return recordsKeys
+          ? new ChangedKeyLog.BlockWriter(
+              block ->
+                  ChangedKeyLog.putBlock(
+                      output, lastKeyPosition.incrementAndGet(), table.getId(), block))
+          : null;
+    }
+
+    @Override
+    void finishRun() {
+      copyEntriesBefore(null);
+      TableChange change =
+          changesByTableId.computeIfAbsent(
+              table.getId(), id -> new TableChange(new ArrayList<>(), absorbedRuns));
+      change.addedRuns.addAll(writer.finishRun(0));
+      absorbedRuns.forEach(run -> stored.deleteBlocks(run, null));
+      stored.writeChanges(output);
+    }
+  }
+}
