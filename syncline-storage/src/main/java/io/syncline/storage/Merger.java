@@ -1,5 +1,6 @@
 package io.syncline.storage;
 
+import io.syncline.storage.merge.PhaseRunner;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
 import io.syncline.core.time.Clock;
@@ -65,8 +66,12 @@ public final class Merger implements AutoCloseable {
   }
 
   public MergeResult mergeBatches(
-      List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
-    return pipeline.mergeBatches(batches, start, streamOffsets);
+      List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets, PhaseRunner phases) {
+    return pipeline.mergeBatches(batches, start, streamOffsets, phases);
+  }
+
+  public MergeResult mergeEarly(List<Batch> batches, MergeStart start) {
+    return pipeline.mergeEarly(batches, start);
   }
 
   public MergeResult replayBatches() {

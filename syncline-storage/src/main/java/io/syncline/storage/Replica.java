@@ -1,5 +1,6 @@
 package io.syncline.storage;
 
+import io.syncline.storage.merge.PhaseRunner;
 import io.syncline.storage.merge.PassOptions;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
@@ -504,8 +505,46 @@ public final class Replica implements AutoCloseable {
    */
   public MergeResult mergeBatches(
       List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
-    MergeResult result =
-        changeReporter.callAndReport(() -> getMerger().mergeBatches(batches, start, streamOffsets));
+    return runMerge(() -> getMerger().mergeBatches(batches, start, streamOffsets, PhaseRunner.DIRECT));
+  }
+
+  /**
+   * Like {@link #mergeBatches(List, MergeStart, Map)}, but {@code interleaver} may use this replica
+   * during a pass. Saves, seals and {@link #mergeEarly} then count as made before the merge. Any other
+   * change of rows or of the schema makes it start again.
+   */
+  public MergeResult mergeBatches(
+      List<Batch> batches,
+      MergeStart start,
+      Map<Long, Long> streamOffsets,
+      PhaseRunner.Interleaver interleaver) {
+    Merger passMerger = getMerger();
+    PhaseRunner phases = createPhaseRunner(interleaver);
+    merger = null; // Its connection belongs to the pass, so other tasks open another.
+    try {
+      return runMerge(() -> passMerger.mergeBatches(batches, start, streamOffsets, phases));
+    } finally {
+      try (Merger unused = merger) {
+        merger = passMerger;
+      }
+    }
+  }
+
+  /** Returns a runner whose phases use the threads of this replica's merges. */
+  public PhaseRunner createPhaseRunner(PhaseRunner.Interleaver interleaver) {
+    return new PhaseRunner(executors.compute(), interleaver);
+  }
+
+  /**
+   * Applies those of {@code batches} that need no unapplied batch, ahead of the applied vector. It
+   * holds none of the others, so the caller must pass them all to {@link #mergeBatches} later.
+   */
+  public MergeResult mergeEarly(List<Batch> batches, MergeStart start) {
+    return runMerge(() -> getMerger().mergeEarly(batches, start));
+  }
+
+  private MergeResult runMerge(Supplier<MergeResult> merge) {
+    MergeResult result = changeReporter.callAndReport(merge);
     resolveConcurrentDeletes();
     deleteExpiredRows();
     indexMonitor.deferScan();

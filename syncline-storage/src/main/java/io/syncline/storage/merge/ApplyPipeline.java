@@ -59,15 +59,24 @@ public final class ApplyPipeline implements AutoCloseable {
     return writers.selector().isUnlimited() ? Long.MAX_VALUE : Math.min(writers.selector().getMaxEditCount(), writers.pageSizer().getMaxEditCount());
   }
 
+  /** Runs an {@link EarlyMerge}. */
+  public MergeResult mergeEarly(List<Batch> batches, MergeStart start) {
+    RowDependencies rows = new RowDependencies(stores, heldIndex, List.of(), Map.of());
+    return new EarlyMerge(stores, writers.sizer(), start, rows).mergeBatches(sortUnapplied(batches));
+  }
+
+  /** A batch is later than those that its author had merged. */
+  private List<Batch> sortUnapplied(List<Batch> batches) {
+    return sortChains(
+        stores.applied.selectUnapplied(sortChains(batches)).stream()
+            .sorted(Comparator.comparingLong(batch -> batch.header().maxClock()))
+            .toList());
+  }
+
   public MergeResult mergeBatches(
-      List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
+      List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets, PhaseRunner phases) {
     FoldedEdits.recordBranches(stores.database, stores.siteId, batches);
-    // A batch is later than those that its author had merged.
-    List<Batch> ordered =
-        sortChains(
-            stores.applied.selectUnapplied(sortChains(batches)).stream()
-                .sorted(Comparator.comparingLong(batch -> batch.header().maxClock()))
-                .toList());
+    List<Batch> ordered = sortUnapplied(batches);
     RowDependencies rows = new RowDependencies(stores, heldIndex, ordered, streamOffsets);
     PlanExecutor executor =
         new PlanExecutor(
@@ -78,7 +87,7 @@ public final class ApplyPipeline implements AutoCloseable {
             part ->
                 part.changeToken().equals(stores.connection.readChangeToken())
                     ? part
-                    : scheduleReceived(part.batches(), part.streamOffsets(), rows));
+                    : scheduleReceived(part.batches(), part.streamOffsets(), rows), phases);
     runOptimistically(
         rows,
         () ->
@@ -119,7 +128,7 @@ public final class ApplyPipeline implements AutoCloseable {
             writers,
             MergeStart.readState(stores.database),
             rows,
-            part -> scheduleStillHeld(part, rows));
+            part -> scheduleStillHeld(part, rows), PhaseRunner.DIRECT);
     runOptimistically(rows, () -> replayStep(rows, executor));
     if (stores.held.isEmpty()) {
       heldIndex.clearIndex();

@@ -28,8 +28,8 @@ import io.syncline.core.schema.Table;
  * their clocks and the observers' rows.
  *
  * <p>A row whose inputs change afterwards is <em>repeated</em>: all that was written for it is
- * retracted, and it is merged again. That happens if an application saves it, if an UPDATE finds it
- * absent, or if one of its batches is omitted because it updates a row that has not arrived.
+ * retracted, and it is merged again. That happens if an application saves it, if a seal or an {@link EarlyMerge}
+ * writes its clock, if an UPDATE finds it absent, or if one of its batches is omitted because it updates a row that has not arrived.
  */
 final class MergePass {
   /** Each worker holds several copies of its largest record. */
@@ -45,6 +45,7 @@ final class MergePass {
   private final MergeStores stores;
   private final SortedChanges changes;
   private final Selection selection;
+  private final PhaseRunner phases;
   private final PassOutput.Ledger ledger;
   private final Set<Hash> unreadyHashes = ConcurrentHashMap.newKeySet();
   private final List<Batch> initialBatches;
@@ -76,7 +77,8 @@ final class MergePass {
 
   /** {@code changes} has the rows of {@code batches}, and perhaps those of others. */
   MergePass(
-      PageCommitter committer, SortedChanges changes, List<Batch> batches, Selection selection) {
+      PageCommitter committer, SortedChanges changes, List<Batch> batches, Selection selection, PhaseRunner phases) {
+    this.phases = phases;
     this.committer = committer;
     this.changes = changes;
     this.batches = batches;
@@ -97,14 +99,10 @@ final class MergePass {
     changes.retainBatches(batches);
     List<Integer> tableIds = changes.listTableIds();
     tableIds.forEach(committer::prepareTable);
+    committer.openReaders(Math.min(getParallelism(), tableIds.size()));
     try (StreamTransaction transaction = pageWriter.beginStreamTransaction(this::readSnapshot)) {
       committer.configureTransaction(transaction, maxFrameCount);
-      committer.resolveTables(
-          tableIds, getParallelism(), (id, reader) -> mergeTable(id, reader, transaction));
-      do {
-        transaction.awaitRows();
-        omitUnreadyBatches();
-      } while (tryRepeatRows(Round.REPETITION, transaction));
+      phases.runPhase(() -> mergeTables(tableIds, transaction));
       committer.closeReaders();
       recordBookkeeping(transaction);
       commitPages(transaction, result);
@@ -113,8 +111,19 @@ final class MergePass {
   }
 
   private void readSnapshot() {
+    committer.acceptRebasableCommits();
     committer.indexUnsealedEdits();
+    committer.pinReaders();
     clocks = new StreamedClocks(stores.database);
+  }
+
+  private void mergeTables(List<Integer> tableIds, StreamTransaction transaction) {
+    committer.resolveTables(
+        tableIds, getParallelism(), (id, reader) -> mergeTable(id, reader, transaction));
+    do {
+      transaction.awaitRows();
+      omitUnreadyBatches();
+    } while (tryRepeatRows(Round.REPETITION, transaction));
   }
 
   private int getParallelism() {
@@ -186,6 +195,7 @@ final class MergePass {
     }
   }
 
+  /** From here on, any commit but an application's aborts the pass. */
   private void recordBookkeeping(StreamTransaction transaction) {
     SqlMergeOutput output = new SqlMergeOutput(stores.database, /* isDeferred= */ false);
     for (ComponentTable table : ReplicaComponents.listTables()) {
@@ -197,6 +207,9 @@ final class MergePass {
       recorder
           .recordChanges(
               () -> {
+                if (committer.acceptRebasableCommits()) {
+                  Objects.requireNonNull(clocks).forEachOverwrittenKey(stores.database, this::addStaleKey);
+                }
                 ledger.replaySqlWrites(output);
                 output.flushWrites();
                 selection.recordBatches(batches);
@@ -283,10 +296,8 @@ final class MergePass {
     }
 
     void mergeRow(RowKey key) {
+      phases.checkNotCancelled();
       TableChanges row = cursor.foldRow(key);
-      if (round == Round.REBASE && row.rows().isEmpty()) {
-        return;
-      }
       output.startRow(key);
       if (round != Round.FIRST) {
         output.retractRow();
@@ -298,7 +309,7 @@ final class MergePass {
       if (merger == null) {
         return;
       } else if (row.rows().isEmpty()) {
-        if (round == Round.REPETITION) {
+        if (round != Round.FIRST) {
           merger.restoreRow(key);
         }
         return;

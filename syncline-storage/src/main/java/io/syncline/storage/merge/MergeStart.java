@@ -1,5 +1,7 @@
 package io.syncline.storage.merge;
 
+import java.util.function.Supplier;
+import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.integrity.ReplicaPosition;
@@ -46,6 +48,22 @@ public final class MergeStart {
 
   public void recordCommit(long committedTransactionCount) {
     transactionCount = committedTransactionCount;
+  }
+
+  /** Runs one transaction of the merge, between {@link #checkState} and {@link #recordCommit}. */
+  <T> T callInTransaction(MergeStores stores, Supplier<T> work) {
+    long[] count = {0};
+    T value =
+        TriggerRetry.callWithRetries(
+            () ->
+                stores.connection.callInTransaction(
+                    Durability.DEFERRED,
+                    () -> {
+                      count[0] = checkState(stores.database);
+                      return work.get();
+                    }));
+    recordCommit(count[0]);
+    return value;
   }
 
   private static VersionVector readVector(Database database) {

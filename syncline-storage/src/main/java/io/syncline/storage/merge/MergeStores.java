@@ -124,6 +124,14 @@ public final class MergeStores {
     }
   }
 
+  /** Indexes the outbox before a write transaction, which then indexes only newer edits. */
+  void updateUnsealedIndex() {
+    if (!outbox.isEmpty()) {
+      outbox.prepareReconciliation(schema::getCatalog);
+      unsealedRows.updateIndex(schema.getCatalog());
+    }
+  }
+
   /** Returns the ids of the tables that have a trigger named {@code local_*}. */
   public Set<Integer> getTriggeredTableIds() {
     refreshTriggers();

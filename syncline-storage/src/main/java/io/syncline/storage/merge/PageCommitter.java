@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import java.util.Optional;
 import io.syncline.core.batch.Batch;
 import java.util.function.BiConsumer;
 import io.syncline.core.schema.Catalog;
@@ -40,6 +41,7 @@ final class PageCommitter implements AutoCloseable {
   private final Map<Integer, MergeResult> resultsByTableId = new ConcurrentSkipListMap<>();
   private final Queue<Database> idleReaders = new ConcurrentLinkedQueue<>();
   private MergeConnection.ChangeToken changeToken;
+  private boolean hasAcceptedCommits;
   private long reconciledSequence;
   private UnsealedRows.@Nullable Mark resolvedMark;
   private int precedingFrameCount;
@@ -99,6 +101,20 @@ final class PageCommitter implements AutoCloseable {
     resolvedMark = stores.unsealedRows.getMark();
   }
 
+  /**
+   * Makes the rebasable transactions so far no cause of an abort, and returns whether there were
+   * any. The caller must repeat the rows whose clocks they wrote. Call it under the write lock.
+   */
+  boolean acceptRebasableCommits() {
+    MergeConnection.ChangeToken token = stores.connection.readTokenParts();
+    if (!changeToken.differsOnlyByRows(token)) {
+      return false;
+    }
+    changeToken = token;
+    hasAcceptedCommits = true;
+    return true;
+  }
+
   /** Like {@link #indexUnsealedEdits}. Returns the keys that were saved since the previous call. */
   Map<Integer, List<RowKey>> indexSavedKeys() {
     UnsealedRows.Mark previousMark = Objects.requireNonNull(resolvedMark);
@@ -107,9 +123,12 @@ final class PageCommitter implements AutoCloseable {
       throw new PageWriteAbortedException("a concurrent write bypassed its capture trigger");
     }
     reconciledSequence = stores.outbox.getLastSequence();
+    boolean mayBeSealed = hasAcceptedCommits;
+    hasAcceptedCommits = false;
     return stores
         .unsealedRows
         .findKeysAfter(previousMark)
+        .or(() -> mayBeSealed ? stores.unsealedRows.findKeysAfter(UnsealedRows.Mark.START) : Optional.empty())
         .orElseThrow(
             () -> new PageWriteAbortedException("the timestamps of unsealed edits changed"));
   }
@@ -164,6 +183,20 @@ final class PageCommitter implements AutoCloseable {
     } catch (RuntimeException e) {
       reader.close();
       throw e;
+    }
+  }
+
+  /** Opens {@code count} readers for {@link #pinReaders}. */
+  void openReaders(int count) {
+    new TaskPool(stores.executors.compute(), 1)
+        .runRanges(count, (start, end) -> idleReaders.add(openReader()));
+  }
+
+  /** Makes the open readers keep the present snapshot, whatever other connections commit. */
+  void pinReaders() {
+    for (Database reader : idleReaders) {
+      reader.executeScript("COMMIT; BEGIN");
+      reader.readSchemaCookie();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.syncline.storage.row;
 
+import java.util.function.BiConsumer;
+import io.syncline.pages.file.PageWriteAbortedException;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -21,20 +23,31 @@ public final class StreamedClocks {
   /** The typical size of a row's entry, for choosing the runs that a new one absorbs. */
   private static final long BYTES_PER_ROW = 20;
 
+  /** The block ids and key positions that are left to other commits during the pass. */
+  private static final long RESERVED_ID_COUNT = 1 << 20;
+
+  /** Other commits may add or remove runs of this total size in a table. */
+  private static final long MAX_OVERWRITTEN_BYTES = 16 << 20;
+
+  private final long lastReservedBlockId;
+  private final long lastReservedPosition;
   private final AtomicLong lastBlockId;
   private final AtomicLong lastKeyPosition;
   private final boolean recordsKeys;
   private final Map<Integer, TableChange> changesByTableId = new ConcurrentSkipListMap<>();
 
   /** {@code addedRuns} has the oldest first, and their ids are not assigned yet. */
-  private record TableChange(List<ClockRun> addedRuns, List<ClockRun> absorbedRuns) {}
+  private record TableChange(
+      List<ClockRun> initialRuns, List<ClockRun> absorbedRuns, List<ClockRun> addedRuns) {}
 
   /** {@code database} must show the snapshot of the pass. */
   public StreamedClocks(Database database) {
     ChangedKeyLog keyLog = new ChangedKeyLog(database);
     recordsKeys = keyLog.isRecording();
-    lastBlockId = new AtomicLong(TableRuns.readLastBlockId(database));
-    lastKeyPosition = new AtomicLong(recordsKeys ? keyLog.getLastPosition() : 0);
+    lastReservedBlockId = TableRuns.readLastBlockId(database) + RESERVED_ID_COUNT;
+    lastReservedPosition = recordsKeys ? keyLog.getLastPosition() + RESERVED_ID_COUNT : 0;
+    lastBlockId = new AtomicLong(lastReservedBlockId);
+    lastKeyPosition = new AtomicLong(lastReservedPosition);
   }
 
   /**
@@ -50,6 +63,41 @@ public final class StreamedClocks {
             ? 0
             : new ClockCompactor(stored).countDueRuns(expectedRowCount * BYTES_PER_ROW, Long.MAX_VALUE);
     return new StreamingCursor(table, stored, absorbedCount, output);
+  }
+
+  /**
+   * Passes the table id and key of each clock that other commits may have written since the
+   * snapshot of the pass. Later cursors must write them all, because the pass's runs hide theirs.
+   *
+   * @throws PageWriteAbortedException if those commits have changed too many clocks
+   */
+  public void forEachOverwrittenKey(Database database, BiConsumer<Integer, RowKey> consumer) {
+    ChangedKeyLog keyLog = new ChangedKeyLog(database);
+    if (TableRuns.readLastBlockId(database) > lastReservedBlockId
+        || keyLog.isRecording() != recordsKeys
+        || (recordsKeys && keyLog.getLastPosition() > lastReservedPosition)) {
+      throw new PageWriteAbortedException("other commits have used the ids of the pass's blocks");
+    }
+    changesByTableId.forEach(
+        (tableId, change) -> {
+          TableRuns stored = new TableRuns(database, tableId, lastBlockId, lastKeyPosition);
+          List<ClockRun> newRuns = subtractRuns(stored.getRuns(), change.initialRuns);
+          subtractRuns(change.initialRuns, stored.getRuns());
+          ClockScanner scanner = new ClockScanner(newRuns, RowKey.MINIMUM, stored::readBlock);
+          for (var entry = scanner.readEntry(); entry != null; entry = scanner.readEntry()) {
+            consumer.accept(tableId, entry.copyKey());
+          }
+        });
+  }
+
+  /** Aborts if the result is large. */
+  private static List<ClockRun> subtractRuns(List<ClockRun> runs, List<ClockRun> removed) {
+    List<ClockRun> remaining = runs.stream().filter(run -> !removed.contains(run)).toList();
+    if (remaining.stream().mapToLong(ClockRun::byteCount).sum() > MAX_OVERWRITTEN_BYTES) {
+      throw new PageWriteAbortedException(
+          "other commits have replaced over " + MAX_OVERWRITTEN_BYTES + " bytes of row clocks");
+    }
+    return remaining;
   }
 
   /** Writes the list of runs, given the stored one in {@code database}. It can be repeated. */
@@ -135,7 +183,7 @@ public final class StreamedClocks {
       copyEntriesBefore(null);
       TableChange change =
           changesByTableId.computeIfAbsent(
-              table.getId(), id -> new TableChange(new ArrayList<>(), absorbedRuns));
+              table.getId(), id -> new TableChange(List.copyOf(stored.getRuns()), absorbedRuns, new ArrayList<>()));
       change.addedRuns.addAll(writer.finishRun(0));
       absorbedRuns.forEach(run -> stored.deleteBlocks(run, null));
       stored.writeChanges(output);

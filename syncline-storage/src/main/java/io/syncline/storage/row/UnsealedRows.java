@@ -51,7 +51,10 @@ public final class UnsealedRows {
   }
 
   /** The end of the index at some time. */
-  public record Mark(long generation, long rowid) {}
+  public record Mark(long generation, long rowid) {
+    /** Precedes every edit. */
+    public static final Mark START = new Mark(0, 0);
+  }
 
   public UnsealedRows(Database database, Outbox outbox) {
     this.database = database;

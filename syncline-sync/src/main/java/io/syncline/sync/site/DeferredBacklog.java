@@ -1,0 +1,79 @@
+package io.syncline.sync.site;
+
+import java.nio.channels.FileChannel;
+import io.syncline.sync.files.FileLocks;
+import java.nio.file.Files;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.StreamLog;
+import java.util.concurrent.TimeUnit;
+import java.io.UncheckedIOException;
+import io.syncline.storage.log.VersionVector;
+import java.io.IOException;
+
+/**
+ * Lets a command make the site's running process merge a backlog that it defers. That process locks
+ * {@code backlog.lock} meanwhile, and the command creates {@code backlog.request}. Not thread-safe.
+ */
+public final class DeferredBacklog implements AutoCloseable {
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Path lockFile;
+  private final Path requestFile;
+  private @Nullable FileChannel lock;
+
+  public DeferredBacklog(Site site) {
+    lockFile = site.getDirectory().resolve("backlog.lock");
+    requestFile = site.getDirectory().resolve("backlog.request");
+  }
+
+  /** Returns false if a command awaits the backlog, or if another process has the lock. */
+  public boolean tryDefer() {
+    try {
+      if (lock == null) {
+        lock = FileLocks.tryLockFile(lockFile);
+      }
+      return lock != null && !Files.deleteIfExists(requestFile);
+    } catch (IOException e) {
+      return false; // A merge needs neither file.
+    }
+  }
+
+  /** Returns when {@code replica} has merged the present log, or no process defers any of it. */
+  public static void awaitMerge(Site site, Replica replica) throws IOException {
+    DeferredBacklog backlog = new DeferredBacklog(site);
+    if (!backlog.isDeferred()) {
+      return;
+    }
+    VersionVector heads;
+    try (StreamLog log = site.openLog()) {
+      heads = log.getBatchHeads().restrictTo(replica.getSubscription());
+    }
+    while (!replica.getAppliedVector().covers(heads) && backlog.isDeferred()) {
+      Files.write(backlog.requestFile, new byte[0]);
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    Files.deleteIfExists(backlog.requestFile);
+  }
+
+  private boolean isDeferred() throws IOException {
+    if (!Files.exists(lockFile)) {
+      return false;
+    }
+    try (FileChannel probe = FileLocks.tryLockFile(lockFile)) {
+      return probe == null;
+    }
+  }
+
+  /** Declares that nothing is deferred any longer. The instance stays usable. */
+  @Override
+  public void close() {
+    try (FileChannel unused = lock) {
+      lock = null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
