@@ -231,42 +231,6 @@ class RowClockStoreTest {
     assertThat(store.findCorruptTables(CATALOG)).containsExactly(TABLE);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 200, 3_000})
-  void logsWrittenKeysOnlyWhileRecording(int keySuffixLength) {
-    keySuffix = "x".repeat(keySuffixLength);
-    ChangedKeyLog.createTables(database);
-    ChangedKeyLog log = new ChangedKeyLog(database);
-    commitClocks(50);
-    assertThat(log.getLastPosition()).isZero();
-
-    log.startRecording();
-    for (int rowCount : List.of(1, 700, 3)) {
-      long position = log.getLastPosition();
-      log.deleteThrough(position);
-      List<RowKey> keys = commitClocks(rowCount);
-      compactFully(CATALOG);
-      assertThat(log.listEntries(position, 1_000).stream().flatMap(entry -> entry.keys().stream()))
-          .containsExactlyElementsOf(keys);
-    }
-    long position = log.getLastPosition();
-    store.deleteClocks(TABLE);
-    expected.clear();
-    List<ChangedKeyLog.Entry> reset = List.of(new ChangedKeyLog.Entry(position + 1, 1, null));
-    assertThat(log.listEntries(position, 10)).isEqualTo(reset);
-
-    log.stopRecording();
-    commitClocks(50);
-    assertThat(log.listEntries(0, 10)).isEqualTo(reset);
-  }
-
-  private List<RowKey> commitClocks(int rowCount) {
-    RowClocks clocks = new RowClocks(database);
-    List<RowKey> keys = writeClocks(clocks.openCursor(TABLE), rowCount);
-    clocks.flushBlocks();
-    return keys;
-  }
-
   private void compactFully(Catalog catalog) {
     while (store.isCompactionDue(catalog)) {
       store.runCompactionStep(catalog, 50_000);
@@ -287,10 +251,8 @@ class RowClockStoreTest {
     return rows;
   }
 
-  private List<RowKey> writeClocks(RowClocks.Cursor cursor, int rowCount) {
-    List<RowKey> keys =
-        List.copyOf(new TreeSet<>(Stream.generate(this::createKey).limit(rowCount).toList()));
-    for (RowKey key : keys) {
+  private void writeClocks(RowClocks.Cursor cursor, int rowCount) {
+    for (RowKey key : new TreeSet<>(Stream.generate(this::createKey).limit(rowCount).toList())) {
       assertThat(cursor.findClock(key)).isEqualTo(expected.get(key));
       if (random.nextInt(5) == 0) {
         cursor.removeClock(key);
@@ -301,7 +263,6 @@ class RowClockStoreTest {
       }
     }
     cursor.finish();
-    return keys;
   }
 
   private RowKey createKey() {

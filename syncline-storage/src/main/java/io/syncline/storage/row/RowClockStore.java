@@ -160,7 +160,6 @@ public final class RowClockStore {
         });
     runs.addRun(writer);
     clocks.flushBlocks();
-    new ChangedKeyLog(database).recordReset(rows.table().getId());
   }
 
   /** Replaces the clocks of {@code table} with those that {@code filter} writes. */
@@ -321,6 +320,5 @@ public final class RowClockStore {
     runs.getRuns().clear();
     runs.addRun(writer);
     clocks.flushBlocks();
-    new ChangedKeyLog(database).recordReset(tableId);
   }
 }

@@ -23,17 +23,14 @@ public final class StreamedClocks {
   /** The typical size of a row's entry, for choosing the runs that a new one absorbs. */
   private static final long BYTES_PER_ROW = 20;
 
-  /** The block ids and key positions that are left to other commits during the pass. */
+  /** The block ids that are left to other commits during the pass. */
   private static final long RESERVED_ID_COUNT = 1 << 20;
 
   /** Other commits may add or remove runs of this total size in a table. */
   private static final long MAX_OVERWRITTEN_BYTES = 16 << 20;
 
   private final long lastReservedBlockId;
-  private final long lastReservedPosition;
   private final AtomicLong lastBlockId;
-  private final AtomicLong lastKeyPosition;
-  private final boolean recordsKeys;
   private final Map<Integer, TableChange> changesByTableId = new ConcurrentSkipListMap<>();
 
   /** {@code addedRuns} has the oldest first, and their ids are not assigned yet. */
@@ -42,12 +39,8 @@ public final class StreamedClocks {
 
   /** {@code database} must show the snapshot of the pass. */
   public StreamedClocks(Database database) {
-    ChangedKeyLog keyLog = new ChangedKeyLog(database);
-    recordsKeys = keyLog.isRecording();
     lastReservedBlockId = TableRuns.readLastBlockId(database) + RESERVED_ID_COUNT;
-    lastReservedPosition = recordsKeys ? keyLog.getLastPosition() + RESERVED_ID_COUNT : 0;
     lastBlockId = new AtomicLong(lastReservedBlockId);
-    lastKeyPosition = new AtomicLong(lastReservedPosition);
   }
 
   /**
@@ -57,7 +50,7 @@ public final class StreamedClocks {
    */
   public RowClocks.Cursor openCursor(
       Table table, Database reader, InternalRowWriter output, long expectedRowCount) {
-    TableRuns stored = new TableRuns(reader, table.getId(), lastBlockId, lastKeyPosition);
+    TableRuns stored = new TableRuns(reader, table.getId(), lastBlockId);
     int absorbedCount =
         expectedRowCount == 0
             ? 0
@@ -72,15 +65,12 @@ public final class StreamedClocks {
    * @throws PageWriteAbortedException if those commits have changed too many clocks
    */
   public void forEachOverwrittenKey(Database database, BiConsumer<Integer, RowKey> consumer) {
-    ChangedKeyLog keyLog = new ChangedKeyLog(database);
-    if (TableRuns.readLastBlockId(database) > lastReservedBlockId
-        || keyLog.isRecording() != recordsKeys
-        || (recordsKeys && keyLog.getLastPosition() > lastReservedPosition)) {
+    if (TableRuns.readLastBlockId(database) > lastReservedBlockId) {
       throw new PageWriteAbortedException("other commits have used the ids of the pass's blocks");
     }
     changesByTableId.forEach(
         (tableId, change) -> {
-          TableRuns stored = new TableRuns(database, tableId, lastBlockId, lastKeyPosition);
+          TableRuns stored = new TableRuns(database, tableId, lastBlockId);
           List<ClockRun> newRuns = subtractRuns(stored.getRuns(), change.initialRuns);
           subtractRuns(change.initialRuns, stored.getRuns());
           ClockScanner scanner = new ClockScanner(newRuns, RowKey.MINIMUM, stored::readBlock);
@@ -104,7 +94,7 @@ public final class StreamedClocks {
   public void writeRuns(Database database, InternalRowWriter output) {
     changesByTableId.forEach(
         (tableId, change) -> {
-          TableRuns runs = new TableRuns(database, tableId, lastBlockId, lastKeyPosition);
+          TableRuns runs = new TableRuns(database, tableId, lastBlockId);
           runs.getRuns().removeAll(change.absorbedRuns);
           change.addedRuns.forEach(runs::addRun);
           runs.writeChanges(output);
@@ -169,17 +159,7 @@ public final class StreamedClocks {
     }
 
     @Override
-    ChangedKeyLog.@Nullable BlockWriter openKeyWriter() {
-      return recordsKeys
-          ? new ChangedKeyLog.BlockWriter(
-              block ->
-                  ChangedKeyLog.putBlock(
-                      output, lastKeyPosition.incrementAndGet(), table.getId(), block))
-          : null;
-    }
-
-    @Override
-    void finishRun() {
+    public void finish() {
       copyEntriesBefore(null);
       TableChange change =
           changesByTableId.computeIfAbsent(
