@@ -2,6 +2,14 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.util.Text;
+import io.syncline.pages.sqlite.DatabaseFiles;
+import java.util.stream.Collectors;
+import io.syncline.storage.batch.QuarantinedBatchStore;
+import io.syncline.storage.batch.AppliedBatches;
+import java.util.function.Predicate;
+import io.syncline.storage.merge.MergeStart;
+import java.util.function.Supplier;
 import java.util.Comparator;
 import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.RowState;
@@ -41,6 +49,18 @@ import java.util.List;
 class MergePassFuzzTest {
   private static final int ROUND_COUNT = 7;
 
+  /** The ids of bodies, the column times in a record, and concurrent DELETEs have no defined order. */
+  private static final Set<String> UNORDERED_TABLES =
+      Set.of("_syncline_seen", "_syncline_conflict", "_syncline_body", "_syncline_held", "_syncline_sealed");
+
+  /** Details of these depend on which batches share a commit. */
+  private static final Set<String> COMMIT_DEPENDENT_TABLES =
+      Stream.concat(
+              UNORDERED_TABLES.stream(),
+              Stream.of("chain", "commit_point", "missed", "pending_update")
+                  .map(name -> "_syncline_" + name))
+          .collect(Collectors.toSet());
+
   private final Deque<Event> pendingEvents = new ArrayDeque<>();
   private final List<Event> finishedEvents = new ArrayList<>();
   private final List<Batch> undelivered = new ArrayList<>();
@@ -54,7 +74,9 @@ class MergePassFuzzTest {
   private Copy sqlSite;
   private Copy passSite;
   private List<String> chainsBeforeMerge;
+  private List<String> chainsAfterFirstCommit;
   private Replica markerAuthor;
+  private int lastMarkerId;
   private boolean isInEvent;
   private boolean haveSameCommits = true;
 
@@ -92,9 +114,12 @@ class MergePassFuzzTest {
         runOnBothSites(generateEvent());
       }
       writeBatches(1 + random.nextInt(8));
-      mergeBacklog(round, round == ROUND_COUNT ? 0 : withheldFraction);
+      mergeBacklog(round, withheldFraction);
       assertSitesAgree();
       assertThat(new RowClockStore(passSite.application).findCorruptTables(getCatalog())).isEmpty();
+      if (!haveSameCommits) {
+        replaceSqlSite(round);
+      }
       if (random.nextInt(3) == 0) {
         passSite.replica.compactRowClocks();
       }
@@ -102,20 +127,36 @@ class MergePassFuzzTest {
     assertNoBlockIsLeaked();
   }
 
-  /**
-   * What a row's edits have seen and replaced, and the ids of held bodies, depend on which batches
-   * share a commit.
-   */
   private void assertSitesAgree() {
     WriterComparison.assertSitesAgree(
         passSite.replica,
         sqlSite.replica,
-        haveSameCommits ? Set.of("_syncline_seen") : Set.of("_syncline_seen", "_syncline_body", "_syncline_held", "_syncline_sealed"),
+        haveSameCommits ? UNORDERED_TABLES : COMMIT_DEPENDENT_TABLES,
         haveSameCommits ? MergePassFuzzTest::sortColumnTimes : MergePassFuzzTest::omitReplacedTimes);
     assertEqualResults("SELECT hex(hash), error FROM _syncline_held ORDER BY 1");
-    if (haveSameCommits) { // The column times in a record have no defined order.
+    assertEqualResults(
+        "SELECT table_id, row_key, column_id, clock FROM _syncline_conflict WHERE column_id > 0");
+    assertThat(new AppliedBatches(passSite.application).getMaxClocks())
+        .isEqualTo(new AppliedBatches(sqlSite.application).getMaxClocks());
+    if (haveSameCommits) {
+      assertEqualResults("SELECT * FROM _syncline_conflict WHERE column_id >= 0");
+      assertEqualResults("SELECT table_id, row_key, clock FROM _syncline_conflict WHERE column_id < 0");
       assertEqualResults("SELECT table_id, row_key, length(record) FROM _syncline_seen");
+      assertEqualResults("SELECT hash FROM _syncline_sealed ORDER BY sequence");
+      assertThat(passSite.replica.getStatus()).isEqualTo(sqlSite.replica.getStatus());
     }
+  }
+
+  /** Makes the next round comparable in every table again. */
+  private void replaceSqlSite(long round) {
+    Path file = directory.resolve("sql-" + round + ".db");
+    DatabaseFiles.copyPages(passSite.application, file);
+    Replica replica = Replica.open(file, fleet).setWriterMode(WriterMode.SQL);
+    resources.add(replica);
+    sqlSite = openCopy(replica);
+    passSite.replica.endSegment();
+    passSite.other.endSegment();
+    haveSameCommits = true;
   }
 
   private void assertEqualResults(String query) {
@@ -163,7 +204,7 @@ class MergePassFuzzTest {
     long sortHeapSize = List.of(0L, 4_096L, PassOptions.DEFAULT_SORT_HEAP_SIZE).get(random.nextInt(3));
     passReplica
         .setWriterMode(WriterMode.PAGE)
-        .setPassOptions(new PassOptions(true, sortHeapSize))
+        .setPassOptions(new PassOptions(true, sortHeapSize, Long.MAX_VALUE))
         .setExecutors(
             random.nextInt(5) == 0
                 ? StorageExecutors.PARALLEL
@@ -216,18 +257,48 @@ class MergePassFuzzTest {
         .toList();
   }
 
+  /** An event of the site's own replica, between the phases of its pass. */
+  private Event generateInterleavedEvent(List<Batch> passBatches) {
+    int kind = random.nextInt(4);
+    if (kind == 0) {
+      return new Event(site -> sealEdits(site, site.replica), false);
+    } else if (kind == 1) {
+      List<Batch> batches = new ArrayList<>(undelivered);
+      batches.removeAll(passBatches);
+      return new Event(
+          site -> mergeEarly(site, batches),
+          // New duplicates change the schema.
+          getCatalog().getTables().stream().anyMatch(table -> !table.getUniqueConstraints().isEmpty()));
+    }
+    return generateEvent();
+  }
+
+  /** The SQL site merges those of {@code batches} that the other site has applied. */
+  private void mergeEarly(Copy site, List<Batch> batches) {
+    if (site.equals(sqlSite)) {
+      site.replica.mergeBatches(batches, Map.of());
+    } else {
+      site.replica.mergeEarly(batches, MergeStart.readState(site.application));
+      boolean hasSkippedBatch = batches.removeIf(Predicate.not(new AppliedBatches(site.application)::isApplied));
+      haveSameCommits &= batches.isEmpty() || (!hasSkippedBatch && new QuarantinedBatchStore(site.application).isEmpty());
+    }
+  }
+
   private Event generateEvent() {
-    int kind = random.nextInt(20);
+    int kind = random.nextInt(30);
     if (kind == 0) {
       return new Event(site -> fleet.applyMigrations(site.other), true);
     } else if (kind == 1) {
-      return new Event(this::sealEdits, true);
+      return new Event(site -> sealEdits(site, site.other), true);
     } else if (kind == 2 && !undelivered.isEmpty()) {
       List<Batch> batches = List.of(undelivered.get(random.nextInt(undelivered.size())));
       return new Event(site -> site.other.mergeBatches(batches, Map.of()), true);
     }
     Catalog catalog = getCatalog();
-    String sql = tables.generateTransaction(catalog, random.nextInt(5) == 0 ? 40 : 3);
+    // A merge can remove a save without an edit from the outbox.
+    String sql =
+        tables.generateTransaction(catalog, random.nextInt(5) == 0 ? 40 : 3)
+            + Text.format("INSERT INTO marker VALUES (%d)", --lastMarkerId);
     return new Event(
         site -> {
           if (site.other.getSchema().getVersion() == catalog.getVersion()) {
@@ -237,9 +308,9 @@ class MergePassFuzzTest {
         false);
   }
 
-  private void sealEdits(Copy site) {
-    List<Batch> batches = sealBatches(site.other);
-    if (site.equals(sqlSite)) {
+  private void sealEdits(Copy site, Replica sealer) {
+    List<Batch> batches = sealBatches(sealer);
+    if (site.equals(passSite)) {
       published.addAll(batches);
     }
   }
@@ -253,21 +324,37 @@ class MergePassFuzzTest {
   /** Delivers the backlog in any order, with duplicates, and without a fraction of it. */
   private void mergeBacklog(long round, double withheldFraction) {
     List<Batch> batches = new ArrayList<>(undelivered);
-    haveSameCommits &= !batches.removeIf(batch -> random.nextDouble() < withheldFraction);
+    batches.removeIf(batch -> random.nextDouble() < withheldFraction);
     undelivered.removeAll(batches);
     delivered.stream().filter(batch -> random.nextInt(10) == 0).forEach(batches::add);
     delivered.addAll(batches);
     Collections.shuffle(batches, random);
     Stream.generate(this::generateEvent).limit(random.nextInt(8)).forEach(pendingEvents::add);
+    writeBatches(random.nextInt(4));
     // Saves during the merge can precede the backlog's last edits.
     long delayMillis = random.nextBoolean() ? 500 : -1_500;
 
     fleet.advanceClock(delayMillis);
     chainsBeforeMerge = readChains();
-    MergeResult result = passSite.replica.mergeBatches(batches, Map.of(1L, round));
+    MergeResult result =
+        passSite.replica.mergeBatches(
+            batches,
+            MergeStart.readState(passSite.application),
+            Map.of(1L, round),
+            phase -> {
+              phase.exceptionally(failure -> null).join();
+              for (int count = random.nextInt(3); count >= 0; count--) {
+                runBeforeCommit(() -> generateInterleavedEvent(batches));
+              }
+              return true;
+            });
     pendingEvents.clear();
+    haveSameCommits &= chainsAfterFirstCommit == null || chainsAfterFirstCommit.equals(readChains());
+    chainsAfterFirstCommit = null;
+   
     finishedEvents.forEach(event -> event.action.accept(sqlSite));
     sqlSite.replica.mergeBatches(batches, Map.of(1L, round));
+    haveSameCommits &= replayQuarantine(passSite.replica) + replayQuarantine(sqlSite.replica) == 0;
     fleet.advanceClock(2_000);
 
     if (finishedEvents.stream().noneMatch(Event::canAbortPass)) {
@@ -280,29 +367,36 @@ class MergePassFuzzTest {
     // Only a merge that applies a batch is certain to reconcile the outbox.
     Batch marker = fleet.commitBatch(markerAuthor, "INSERT INTO marker VALUES (" + round + ")");
     for (Replica site : List.of(passSite.replica, sqlSite.replica)) {
-      replayQuarantine(site);
       site.mergeBatches(List.of(marker), Map.of());
     }
   }
 
-  private static void replayQuarantine(Replica site) {
+  /** Returns the number of steps. */
+  private static int replayQuarantine(Replica site) {
+    int stepCount = 0;
     while (site.replayBatches().hasProgress()) {
-      // Each step can unblock further batches.
+      stepCount++;
     }
+    return stepCount;
   }
 
   /** Runs an event after some of the tasks that end outside the write lock, until the commit. */
   private void runTaskAndEvent(Runnable task) {
     task.run();
-    if (isInEvent
-        || pendingEvents.isEmpty()
-        || random.nextInt(3) == 0
-        || !readChains().equals(chainsBeforeMerge)
-        || isWriteLockHeld()) {
+    if (!pendingEvents.isEmpty() && random.nextInt(3) > 0) {
+      runBeforeCommit(pendingEvents::remove);
+    }
+  }
+
+  private void runBeforeCommit(Supplier<Event> eventSupplier) {
+    if (isInEvent || chainsAfterFirstCommit != null || isWriteLockHeld()) {
+      return;
+    } else if (!readChains().equals(chainsBeforeMerge)) {
+      chainsAfterFirstCommit = readChains();
       return;
     }
     isInEvent = true;
-    Event event = pendingEvents.remove();
+    Event event = eventSupplier.get();
     event.action.accept(passSite);
     finishedEvents.add(event);
     chainsBeforeMerge = readChains();

@@ -62,7 +62,7 @@ final class RandomTables {
                   "state %s, amount %s, code INT%s, note TEXT DEFAULT 'none'%s",
                   choose(TYPES),
                   choose(TYPES),
-                  choose(List.of("", "", "" /*UNIQUE*/)),
+                  choose(List.of("", "", " UNIQUE")),
                   choose(List.of("", "", ", twice AS (2 * code)", ", twice AS (2 * code) STORED"))),
               random.nextInt(3) == 0 && !key.columns.contains("AUTO") ? " WITHOUT ROWID" : ""));
     }

@@ -21,6 +21,7 @@ final class WriterComparison {
 
   static void assertSitesAgree(Replica pageSite, Replica sqlSite) {
     assertSitesAgree(pageSite, sqlSite, Set.of(), clock -> clock);
+    assertThat(pageSite.getStatus()).isEqualTo(sqlSite.getStatus());
   }
 
   /** Skips {@code ignoredTables}, and compares row clocks after {@code clockNormalizer}. */
@@ -43,7 +44,6 @@ final class WriterComparison {
               ReplicaFixture.queryRows(sqlSite, "SELECT * FROM " + table));
     }
     assertThat(readClocks(pageSite, clockNormalizer)).containsExactlyElementsOf(readClocks(sqlSite, clockNormalizer));
-    assertThat(pageSite.getStatus()).isEqualTo(sqlSite.getStatus());
   }
 
   private static List<RowState> readClocks(Replica site, UnaryOperator<RowState> normalizer) {

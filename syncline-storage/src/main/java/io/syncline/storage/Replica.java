@@ -485,6 +485,12 @@ public final class Replica implements AutoCloseable {
     return new ResidualMerger(database, siteId, clock, scheduler).mergeBatches(batches);
   }
 
+  /** Returns the size of the commits in the WAL. */
+  public long getWalByteCount() {
+    return walManager.getInspector().readPosition().frameCount()
+        * database.queryLong("PRAGMA page_size");
+  }
+
   /** Returns how many edits to pass to {@link #mergeBatches}. */
   public long getMaxMergeEditCount() {
     return getMerger().getMaxEditCount();

@@ -1,5 +1,6 @@
 package io.syncline.storage.merge;
 
+import io.syncline.pages.RowChanges;
 import io.syncline.pages.StreamTransaction;
 import io.syncline.core.batch.Batch;
 import java.util.function.BiConsumer;
@@ -56,6 +57,9 @@ final class MergePass {
 
   private @Nullable StreamedClocks clocks;
 
+  /** They were recorded on a later snapshot than the page writer's, so the first rebase puts them. */
+  private List<RowChanges> bookkeepingRows = List.of();
+
   /** The scheduler's part in a pass. */
   interface Selection {
     /** Returns whether an UPDATE of a row that may not have arrived excludes its batch. */
@@ -102,9 +106,13 @@ final class MergePass {
     committer.openReaders(Math.min(getParallelism(), tableIds.size()));
     try (StreamTransaction transaction = pageWriter.beginStreamTransaction(this::readSnapshot)) {
       committer.configureTransaction(transaction, maxFrameCount);
+      long editCount = Batch.countEdits(batches);
+      if (editCount >= stores.passOptions.minInterleavedEditCount()) {
+        transaction.setMinGapSize(PassOptions.computeGapSize(editCount));
+      }
       phases.runPhase(() -> mergeTables(tableIds, transaction));
       committer.closeReaders();
-      recordBookkeeping(transaction);
+      bookkeepingRows = recordBookkeeping(transaction);
       commitPages(transaction, result);
     }
     return batches;
@@ -196,7 +204,7 @@ final class MergePass {
   }
 
   /** From here on, any commit but an application's aborts the pass. */
-  private void recordBookkeeping(StreamTransaction transaction) {
+  private List<RowChanges> recordBookkeeping(StreamTransaction transaction) {
     SqlMergeOutput output = new SqlMergeOutput(stores.database, /* isDeferred= */ false);
     for (ComponentTable table : ReplicaComponents.listTables()) {
       if (table.counterName() != null) {
@@ -204,7 +212,7 @@ final class MergePass {
       }
     }
     try (SqlChangeRecorder recorder = committer.openRecorder()) {
-      recorder
+      return recorder
           .recordChanges(
               () -> {
                 if (committer.acceptRebasableCommits()) {
@@ -213,8 +221,7 @@ final class MergePass {
                 ledger.replaySqlWrites(output);
                 output.flushWrites();
                 selection.recordBatches(batches);
-              })
-          .forEach(transaction::putRows);
+              });
     }
   }
 
@@ -237,6 +244,8 @@ final class MergePass {
 
   /** Accounts for the commits since the previous call, which count as made before the merge. */
   private void rebaseRows(long maxClock, StreamTransaction transaction) {
+    bookkeepingRows.forEach(transaction::putRows);
+    bookkeepingRows = List.of();
     committer
         .indexSavedKeys()
         .forEach((tableId, keys) -> keys.forEach(key -> addStaleKey(tableId, key)));

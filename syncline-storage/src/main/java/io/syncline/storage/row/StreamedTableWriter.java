@@ -1,5 +1,6 @@
 package io.syncline.storage.row;
 
+import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import java.util.function.Consumer;
 import java.util.List;
@@ -93,8 +94,18 @@ public final class StreamedTableWriter implements TableWriter {
     if (isUpdate) {
       record.writeBytes(key.getBytes());
     }
-    sink.addRow(key.toStoredKey(table).getValues(), record);
+    addRecord(key.toStoredKey(table));
     return true;
+  }
+
+  private void addRecord(RowKey storedKey) {
+    ByteReader reader = new ByteReader(storedKey.getBytes());
+    int tag = reader.readByte();
+    if (table.getKeyColumns().size() == 1 && RowKey.isIntegerTag(tag)) {
+      sink.addRow(RowKey.readInteger(tag, reader), record);
+    } else {
+      sink.addRow(storedKey.getValues(), record);
+    }
   }
 
   @Override
