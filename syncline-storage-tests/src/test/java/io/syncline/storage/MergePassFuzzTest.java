@@ -48,10 +48,11 @@ import java.util.List;
  */
 class MergePassFuzzTest {
   private static final int ROUND_COUNT = 7;
+  private static final String HELD_SQL = "SELECT hex(hash), error FROM _syncline_held ORDER BY 1";
 
-  /** The ids of bodies, the column times in a record, and concurrent DELETEs have no defined order. */
+  /** The exempt keys, the ids of bodies, the column times in a record, and concurrent DELETEs have no defined order. */
   private static final Set<String> UNORDERED_TABLES =
-      Set.of("_syncline_seen", "_syncline_conflict", "_syncline_body", "_syncline_held", "_syncline_sealed");
+      Set.of("_syncline_verified_schema", "_syncline_seen", "_syncline_conflict", "_syncline_body", "_syncline_held", "_syncline_sealed");
 
   /** Details of these depend on which batches share a commit. */
   private static final Set<String> COMMIT_DEPENDENT_TABLES =
@@ -76,7 +77,7 @@ class MergePassFuzzTest {
   private List<String> chainsBeforeMerge;
   private List<String> chainsAfterFirstCommit;
   private Replica markerAuthor;
-  private int lastMarkerId;
+  private int lastMarkerId = ROUND_COUNT;
   private boolean isInEvent;
   private boolean haveSameCommits = true;
 
@@ -121,19 +122,19 @@ class MergePassFuzzTest {
         replaceSqlSite(round);
       }
       if (random.nextInt(3) == 0) {
-        passSite.replica.compactRowClocks();
+        List.of(passSite, sqlSite).forEach(site -> compactRowClocks(site.replica));
       }
     }
     assertNoBlockIsLeaked();
   }
 
   private void assertSitesAgree() {
+    assertEqualResults(HELD_SQL);
     WriterComparison.assertSitesAgree(
         passSite.replica,
         sqlSite.replica,
         haveSameCommits ? UNORDERED_TABLES : COMMIT_DEPENDENT_TABLES,
         haveSameCommits ? MergePassFuzzTest::sortColumnTimes : MergePassFuzzTest::omitReplacedTimes);
-    assertEqualResults("SELECT hex(hash), error FROM _syncline_held ORDER BY 1");
     assertEqualResults(
         "SELECT table_id, row_key, column_id, clock FROM _syncline_conflict WHERE column_id > 0");
     assertThat(new AppliedBatches(passSite.application).getMaxClocks())
@@ -144,6 +145,26 @@ class MergePassFuzzTest {
       assertEqualResults("SELECT table_id, row_key, length(record) FROM _syncline_seen");
       assertEqualResults("SELECT hash FROM _syncline_sealed ORDER BY sequence");
       assertThat(passSite.replica.getStatus()).isEqualTo(sqlSite.replica.getStatus());
+    }
+  }
+
+  private static void compactRowClocks(Replica site) {
+    while (site.compactRowClocks()) {
+      // Each step is one transaction.
+    }
+  }
+
+  /** After a DELETE of its row, the order of commits can decide whether an UPDATE waits. */
+  private void deliverAwaitedBatches() {
+    if (!haveSameCommits
+        && !ReplicaFixture.queryRows(passSite.replica, HELD_SQL)
+            .equals(ReplicaFixture.queryRows(sqlSite.replica, HELD_SQL))) {
+      for (Replica site : List.of(passSite.replica, sqlSite.replica)) {
+        fleet.applyMigrations(site);
+        site.mergeBatches(undelivered, Map.of());
+        replayQuarantine(site);
+      }
+      undelivered.clear();
     }
   }
 
@@ -298,7 +319,7 @@ class MergePassFuzzTest {
     // A merge can remove a save without an edit from the outbox.
     String sql =
         tables.generateTransaction(catalog, random.nextInt(5) == 0 ? 40 : 3)
-            + Text.format("INSERT INTO marker VALUES (%d)", --lastMarkerId);
+            + Text.format("INSERT INTO marker VALUES (%d)", ++lastMarkerId);
     return new Event(
         site -> {
           if (site.other.getSchema().getVersion() == catalog.getVersion()) {
@@ -355,6 +376,7 @@ class MergePassFuzzTest {
     finishedEvents.forEach(event -> event.action.accept(sqlSite));
     sqlSite.replica.mergeBatches(batches, Map.of(1L, round));
     haveSameCommits &= replayQuarantine(passSite.replica) + replayQuarantine(sqlSite.replica) == 0;
+    deliverAwaitedBatches();
     fleet.advanceClock(2_000);
 
     if (finishedEvents.stream().noneMatch(Event::canAbortPass)) {

@@ -1,5 +1,6 @@
 package io.syncline.cli.command;
 
+import io.syncline.sync.site.DeferredBacklog;
 import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
@@ -67,6 +68,7 @@ final class MigrateCommand extends SiteCommand {
       Headquarters headquarters = new Headquarters(runtime.getEnvironment(), site);
       Futures.awaitResult(headquarters.exchangeRecords());
       applyPublishedMigrations(site, replica);
+      DeferredBacklog.awaitMerge(site, replica); // Otherwise its edits would become late ones.
       MigrationWorkflow workflow = new MigrationWorkflow(replica.getSchema());
       List<MigrationPlan> plans =
           workflow.planDirectory(migrationDirectory, unreplicatedOption.tableNames);

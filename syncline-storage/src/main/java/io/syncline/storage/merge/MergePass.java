@@ -1,5 +1,9 @@
 package io.syncline.storage.merge;
 
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.Map;
+import io.syncline.storage.sqlite.Metadata;
+import java.util.TreeMap;
 import io.syncline.pages.RowChanges;
 import io.syncline.pages.StreamTransaction;
 import io.syncline.core.batch.Batch;
@@ -112,7 +116,7 @@ final class MergePass {
       }
       phases.runPhase(() -> mergeTables(tableIds, transaction));
       committer.closeReaders();
-      bookkeepingRows = recordBookkeeping(transaction);
+      bookkeepingRows = recordBookkeeping();
       commitPages(transaction, result);
     }
     return batches;
@@ -204,19 +208,15 @@ final class MergePass {
   }
 
   /** From here on, any commit but an application's aborts the pass. */
-  private List<RowChanges> recordBookkeeping(StreamTransaction transaction) {
+  private List<RowChanges> recordBookkeeping() {
     SqlMergeOutput output = new SqlMergeOutput(stores.database, /* isDeferred= */ false);
-    for (ComponentTable table : ReplicaComponents.listTables()) {
-      if (table.counterName() != null) {
-        output.addToCounter(table, transaction.getRowCountChange(table.name()));
-      }
-    }
     try (SqlChangeRecorder recorder = committer.openRecorder()) {
       return recorder
           .recordChanges(
               () -> {
                 if (committer.acceptRebasableCommits()) {
-                  Objects.requireNonNull(clocks).forEachOverwrittenKey(stores.database, this::addStaleKey);
+                  Objects.requireNonNull(clocks).forEachOverwrittenKey(stores.database, (tableId, key) -> {
+ ledger.discardSqlWrites(tableId, key); addStaleKey(tableId, key); });
                 }
                 ledger.replaySqlWrites(output);
                 output.flushWrites();
@@ -257,7 +257,23 @@ final class MergePass {
       output.retractRow();
       Objects.requireNonNull(clocks).writeRuns(stores.database, output);
       committer.writeCommitRows(maxClock, output);
+      writeCounters(transaction, output);
     }
+  }
+
+  /** The page writer counts the rows of the observers and of the bookkeeping together. */
+  private void writeCounters(StreamTransaction transaction, InternalRowWriter output) {
+    Map<String, Long> counters = new TreeMap<>();
+    for (ComponentTable table : ReplicaComponents.listTables()) {
+      String name = table.counterName();
+      if (name != null) {
+        counters.put(
+            name,
+            counters.computeIfAbsent(name, stores.metadata::getLong)
+                + transaction.getRowCountChange(table.name()));
+      }
+    }
+    counters.forEach((name, value) -> Metadata.putValue(output, name, value));
   }
 
   private PassOutput openOutput(int tableId, StreamTransaction transaction) {

@@ -46,12 +46,19 @@ final class PassOutput implements MergeOutput, AutoCloseable {
         new ConcurrentSkipListMap<>();
 
     private final AtomicLong sqlByteCount = new AtomicLong();
+    private boolean isReplayed;
 
     Ledger(SortSpace space) {
       writtenKeys = new RowRecords(space);
     }
 
+    void discardSqlWrites(int tableId, RowKey key) {
+      sqlWrites.remove(new RowReference(tableId, key));
+    }
+
+    /** Afterwards, writes to those tables go to the page writer. */
     void replaySqlWrites(MergeOutput output) {
+      isReplayed = true;
       sqlWrites.values().forEach(writes -> writes.forEach(write -> write.accept(output)));
     }
   }
@@ -77,7 +84,7 @@ final class PassOutput implements MergeOutput, AutoCloseable {
 
   /** Cancels what earlier outputs have written for the present row. */
   void retractRow() {
-    ledger.sqlWrites.remove(new RowReference(tableId, rowKey));
+    ledger.discardSqlWrites(tableId, rowKey);
     for (earlierKeys.seekKey(rowKey); earlierKeys.hasKey(rowKey); earlierKeys.advanceRecord()) {
       ByteReader reader = earlierKeys.openValue();
       sinks.cancelRow(
@@ -100,7 +107,7 @@ final class PassOutput implements MergeOutput, AutoCloseable {
 
   @Override
   public void addRow(ComponentTable table, @Nullable Object... values) {
-    if (table.hasPolicy(ComponentTable.Policy.WRITTEN_FOR_BATCHES)) {
+    if (isDeferred(table)) {
       deferWrite(output -> output.addRow(table, values), values);
     } else {
       sinks.addRow(table.name(), values);
@@ -110,11 +117,15 @@ final class PassOutput implements MergeOutput, AutoCloseable {
 
   @Override
   public void removeRow(ComponentTable table, Object... keyValues) {
-    if (table.hasPolicy(ComponentTable.Policy.WRITTEN_FOR_BATCHES)) {
+    if (isDeferred(table)) {
       deferWrite(output -> output.removeRow(table, keyValues), keyValues);
     } else {
       deleteRow(table.name(), keyValues);
     }
+  }
+
+  private boolean isDeferred(ComponentTable table) {
+    return !ledger.isReplayed && table.hasPolicy(ComponentTable.Policy.WRITTEN_FOR_BATCHES);
   }
 
   private void deferWrite(Consumer<MergeOutput> write, @Nullable Object[] values) {

@@ -34,6 +34,10 @@ public final class Metadata {
         value);
   }
 
+  public static void putValue(InternalRowWriter writer, String name, long value) {
+    writer.putRow("_syncline_meta", name, value);
+  }
+
   public void addToCounter(String name, long delta) {
     database.execute(
         "INSERT INTO _syncline_meta VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = value + ?2",

@@ -1,5 +1,7 @@
 package io.syncline.sync.protocol;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.syncline.core.SynclineException;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
@@ -13,6 +15,13 @@ import org.jspecify.annotations.Nullable;
 /** A resource that is opened on first use and touched only by its own serial worker. */
 public final class StorageWorker<R> {
   private final Worker worker;
+
+  /** Runs the tasks on {@link #worker} through {@link #pendingTasks}. */
+  private final Worker queueingWorker;
+
+  /** The tasks that have not started. Guarded by itself. */
+  private final Queue<Runnable> pendingTasks = new ArrayDeque<>();
+
   private final Supplier<R> opener;
   private final Consumer<R> closer;
   private Consumer<RuntimeException> failureListener = failure -> {};
@@ -24,6 +33,7 @@ public final class StorageWorker<R> {
 
   public StorageWorker(Worker worker, Supplier<R> opener, Consumer<R> closer) {
     this.worker = worker;
+    queueingWorker = new Worker(this::queueTask, worker.getEventLoop());
     this.opener = opener;
     this.closer = closer;
   }
@@ -31,7 +41,7 @@ public final class StorageWorker<R> {
   /** Runs {@code task} on the worker. The future completes on the event loop. */
   public <T> CompletableFuture<T> submit(Function<R, T> task) {
     queuedTaskCount++;
-    return worker
+    return queueingWorker
         .submit(() -> task.apply(getResource()))
         .whenComplete(
             (result, failure) -> {
@@ -40,6 +50,54 @@ public final class StorageWorker<R> {
                 failureListener.accept(Futures.unwrapFailure(failure));
               }
             });
+  }
+
+  private void queueTask(Runnable task) {
+    synchronized (pendingTasks) {
+      pendingTasks.add(task);
+      pendingTasks.notifyAll();
+    }
+    worker.execute(this::runPendingTask);
+  }
+
+  private void runPendingTask() {
+    Runnable task;
+    synchronized (pendingTasks) {
+      task = pendingTasks.poll();
+    }
+    if (task != null) {
+      task.run();
+    }
+  }
+
+  /**
+   * Lets the running task wait for {@code future} while later tasks run, in their order. Returns false
+   * once the worker is closed or interrupted.
+   */
+  boolean runTasksUntil(CompletableFuture<?> future) {
+    var unused = future.whenComplete((result, failure) -> notifyWaitingTask());
+    while (true) {
+      synchronized (pendingTasks) {
+        try {
+          while (pendingTasks.isEmpty() && !future.isDone() && !isClosed) {
+            pendingTasks.wait();
+          }
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          return false;
+        }
+      }
+      if (isClosed || future.isDone()) {
+        return !isClosed;
+      }
+      runPendingTask();
+    }
+  }
+
+  private void notifyWaitingTask() {
+    synchronized (pendingTasks) {
+      pendingTasks.notifyAll();
+    }
   }
 
   /** Passes the failure of each task to {@code listener}, before the task's future completes. */
@@ -79,6 +137,7 @@ public final class StorageWorker<R> {
   /** Also runs {@code cleanup} on the worker, first. */
   CompletableFuture<Boolean> close(Runnable cleanup) {
     isClosed = true;
+    notifyWaitingTask();
     return worker.submit(
         () -> {
           cleanup.run();

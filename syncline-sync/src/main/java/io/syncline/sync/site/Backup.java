@@ -55,7 +55,10 @@ public final class Backup {
    */
   public static void createBackup(Site site, Path file) {
     SiteLayout layout = site.getLayout();
-    site.openReplica().close(); // A backup without data.db must not look like a success.
+    // A backup without data.db must not look like a success.
+    try (Replica replica = site.openReplica()) {
+      DeferredBacklog.awaitMerge(site, replica);
+    }
     try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
       ArchiveWriter.writeArchive(
           file,

@@ -1,5 +1,6 @@
 package io.syncline.sync.site;
 
+import io.syncline.core.SynclineException;
 import java.nio.channels.FileChannel;
 import io.syncline.sync.files.FileLocks;
 import java.nio.file.Files;
@@ -42,20 +43,27 @@ public final class DeferredBacklog implements AutoCloseable {
   }
 
   /** Returns when {@code replica} has merged the present log, or no process defers any of it. */
-  public static void awaitMerge(Site site, Replica replica) throws IOException {
+  public static void awaitMerge(Site site, Replica replica) {
     DeferredBacklog backlog = new DeferredBacklog(site);
-    if (!backlog.isDeferred()) {
-      return;
+    try {
+      if (backlog.isDeferred()) {
+        backlog.requestMerge(site, replica);
+      }
+    } catch (IOException e) {
+      throw new SynclineException("cannot request a merge in " + site.getDirectory() + ": " + e, e);
     }
+  }
+
+  private void requestMerge(Site site, Replica replica) throws IOException {
     VersionVector heads;
     try (StreamLog log = site.openLog()) {
       heads = log.getBatchHeads().restrictTo(replica.getSubscription());
     }
-    while (!replica.getAppliedVector().covers(heads) && backlog.isDeferred()) {
-      Files.write(backlog.requestFile, new byte[0]);
+    while (!replica.getAppliedVector().covers(heads) && isDeferred()) {
+      Files.write(requestFile, new byte[0]);
       LockSupport.parkNanos(POLL_NANOS);
     }
-    Files.deleteIfExists(backlog.requestFile);
+    Files.deleteIfExists(requestFile);
   }
 
   private boolean isDeferred() throws IOException {
