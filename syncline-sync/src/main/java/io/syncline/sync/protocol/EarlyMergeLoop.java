@@ -45,7 +45,7 @@ final class EarlyMergeLoop implements AutoCloseable {
   private long availableWalBytes = Long.MAX_VALUE;
   private long lastStepNanos;
 
-  /** {@code byteCount} is the size of the small batches that the step has found. */
+  /** {@code byteCount} is the size of the step's batches, or 0 if it applied none. */
   record Step(MergeResult result, long byteCount) {}
 
   EarlyMergeLoop(Clock clock, Supplier<StreamLog> logOpener) {
@@ -79,7 +79,7 @@ final class EarlyMergeLoop implements AutoCloseable {
     MergeResult result = batches.isEmpty() ? new MergeResult() : replica.mergeEarly(batches, start);
     availableWalBytes -= Math.max(0, replica.getWalByteCount() - walBytes);
     lastStepNanos = clock.getMonotonicNanos();
-    return new Step(result, batches.stream().mapToLong(batch -> batch.body().getSize()).sum());
+    return new Step(result, result.hasProgress() ? batches.stream().mapToLong(batch -> batch.body().getSize()).sum() : 0);
   }
 
   private List<Batch> readSmallBatches(Subscription subscription) {
