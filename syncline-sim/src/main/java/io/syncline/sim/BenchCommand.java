@@ -1,6 +1,5 @@
 package io.syncline.sim;
 
-import io.syncline.sim.bench.MergeBenchmark;
 import io.syncline.cli.command.CommandProvider;
 import io.syncline.sim.bench.CatchUpBenchmark;
 import io.syncline.sim.bench.ClosedStreamsBenchmark;
@@ -12,6 +11,7 @@ import io.syncline.sim.bench.GrowthBenchmark;
 import io.syncline.sim.bench.IngestBenchmark;
 import io.syncline.sim.bench.LatencyBenchmark;
 import io.syncline.sim.bench.LocalBenchmark;
+import io.syncline.sim.bench.MergeBenchmark;
 import io.syncline.sim.bench.NodeWorker;
 import io.syncline.sim.bench.ReconnectBenchmark;
 import io.syncline.sim.bench.ReplayBenchmark;

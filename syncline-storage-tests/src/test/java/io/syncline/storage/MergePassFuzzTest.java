@@ -2,45 +2,45 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.core.util.Text;
-import io.syncline.pages.sqlite.DatabaseFiles;
-import java.util.stream.Collectors;
-import io.syncline.storage.batch.QuarantinedBatchStore;
-import io.syncline.storage.batch.AppliedBatches;
-import java.util.function.Predicate;
-import io.syncline.storage.merge.MergeStart;
-import java.util.function.Supplier;
-import java.util.Comparator;
+import io.syncline.core.batch.Batch;
 import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.RowState;
-import java.util.Set;
 import io.syncline.core.row.Timestamp;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Catalog;
-import java.util.Collections;
-import java.util.function.Consumer;
+import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
-import java.util.Deque;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.syncline.storage.merge.MergeResult;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.syncline.storage.merge.PassOptions;
-import java.nio.file.Path;
-import java.util.Random;
-import io.syncline.storage.row.RowClockStore;
-import java.util.SplittableRandom;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.batch.QuarantinedBatchStore;
+import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.merge.MergeStart;
+import io.syncline.storage.merge.PassOptions;
 import io.syncline.storage.merge.StorageExecutors;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import io.syncline.storage.merge.WriterChoice;
 import io.syncline.storage.merge.WriterMode;
+import io.syncline.storage.row.RowClockStore;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Gives two copies of one site random schemas and backlogs. One merges in a pass while other
@@ -50,9 +50,18 @@ class MergePassFuzzTest {
   private static final int ROUND_COUNT = 7;
   private static final String HELD_SQL = "SELECT hex(hash), error FROM _syncline_held ORDER BY 1";
 
-  /** The exempt keys, the ids of bodies, the column times in a record, and concurrent DELETEs have no defined order. */
+  /**
+   * The exempt keys, the ids of bodies, the column times in a record, and concurrent DELETEs have
+   * no defined order.
+   */
   private static final Set<String> UNORDERED_TABLES =
-      Set.of("_syncline_verified_schema", "_syncline_seen", "_syncline_conflict", "_syncline_body", "_syncline_held", "_syncline_sealed");
+      Set.of(
+          "_syncline_verified_schema",
+          "_syncline_seen",
+          "_syncline_conflict",
+          "_syncline_body",
+          "_syncline_held",
+          "_syncline_sealed");
 
   /** Details of these depend on which batches share a commit. */
   private static final Set<String> COMMIT_DEPENDENT_TABLES =
@@ -134,14 +143,17 @@ class MergePassFuzzTest {
         passSite.replica,
         sqlSite.replica,
         haveSameCommits ? UNORDERED_TABLES : COMMIT_DEPENDENT_TABLES,
-        haveSameCommits ? MergePassFuzzTest::sortColumnTimes : MergePassFuzzTest::omitReplacedTimes);
+        haveSameCommits
+            ? MergePassFuzzTest::sortColumnTimes
+            : MergePassFuzzTest::omitReplacedTimes);
     assertEqualResults(
         "SELECT table_id, row_key, column_id, clock FROM _syncline_conflict WHERE column_id > 0");
     assertThat(new AppliedBatches(passSite.application).getMaxClocks())
         .isEqualTo(new AppliedBatches(sqlSite.application).getMaxClocks());
     if (haveSameCommits) {
       assertEqualResults("SELECT * FROM _syncline_conflict WHERE column_id >= 0");
-      assertEqualResults("SELECT table_id, row_key, clock FROM _syncline_conflict WHERE column_id < 0");
+      assertEqualResults(
+          "SELECT table_id, row_key, clock FROM _syncline_conflict WHERE column_id < 0");
       assertEqualResults("SELECT table_id, row_key, length(record) FROM _syncline_seen");
       assertEqualResults("SELECT hash FROM _syncline_sealed ORDER BY sequence");
       assertThat(passSite.replica.getStatus()).isEqualTo(sqlSite.replica.getStatus());
@@ -215,21 +227,24 @@ class MergePassFuzzTest {
     Replica first = fleet.createReplica();
     Replica second = fleet.createReplica();
     boolean isHeadquarters = random.nextBoolean();
-    authors = List.of(isHeadquarters ? second : first, fleet.createReplica(), fleet.createReplica());
+    authors =
+        List.of(isHeadquarters ? second : first, fleet.createReplica(), fleet.createReplica());
     markerAuthor = fleet.createReplica();
     Replica sqlReplica = isHeadquarters ? first : second;
     Replica passReplica =
         Replica.create(directory.resolve("pass.db"), sqlReplica.getSiteId(), fleet);
     resources.add(passReplica);
     fleet.applyMigrations(passReplica);
-    long sortHeapSize = List.of(0L, 4_096L, PassOptions.DEFAULT_SORT_HEAP_SIZE).get(random.nextInt(3));
+    long sortHeapSize =
+        List.of(0L, 4_096L, PassOptions.DEFAULT_SORT_HEAP_SIZE).get(random.nextInt(3));
     passReplica
         .setWriterMode(WriterMode.PAGE)
         .setPassOptions(new PassOptions(true, sortHeapSize, Long.MAX_VALUE))
         .setExecutors(
             random.nextInt(5) == 0
                 ? StorageExecutors.PARALLEL
-                : new StorageExecutors(this::runTaskAndEvent, 1 + random.nextInt(2), Runnable::run));
+                : new StorageExecutors(
+                    this::runTaskAndEvent, 1 + random.nextInt(2), Runnable::run));
     sqlSite = openCopy(sqlReplica.setWriterMode(WriterMode.SQL));
     passSite = openCopy(passReplica);
   }
@@ -289,7 +304,8 @@ class MergePassFuzzTest {
       return new Event(
           site -> mergeEarly(site, batches),
           // New duplicates change the schema.
-          getCatalog().getTables().stream().anyMatch(table -> !table.getUniqueConstraints().isEmpty()));
+          getCatalog().getTables().stream()
+              .anyMatch(table -> !table.getUniqueConstraints().isEmpty()));
     }
     return generateEvent();
   }
@@ -300,8 +316,11 @@ class MergePassFuzzTest {
       site.replica.mergeBatches(batches, Map.of());
     } else {
       site.replica.mergeEarly(batches, MergeStart.readState(site.application));
-      boolean hasSkippedBatch = batches.removeIf(Predicate.not(new AppliedBatches(site.application)::isApplied));
-      haveSameCommits &= batches.isEmpty() || (!hasSkippedBatch && new QuarantinedBatchStore(site.application).isEmpty());
+      boolean hasSkippedBatch =
+          batches.removeIf(Predicate.not(new AppliedBatches(site.application)::isApplied));
+      haveSameCommits &=
+          batches.isEmpty()
+              || (!hasSkippedBatch && new QuarantinedBatchStore(site.application).isEmpty());
     }
   }
 
@@ -370,9 +389,10 @@ class MergePassFuzzTest {
               return true;
             });
     pendingEvents.clear();
-    haveSameCommits &= chainsAfterFirstCommit == null || chainsAfterFirstCommit.equals(readChains());
+    haveSameCommits &=
+        chainsAfterFirstCommit == null || chainsAfterFirstCommit.equals(readChains());
     chainsAfterFirstCommit = null;
-   
+
     finishedEvents.forEach(event -> event.action.accept(sqlSite));
     sqlSite.replica.mergeBatches(batches, Map.of(1L, round));
     haveSameCommits &= replayQuarantine(passSite.replica) + replayQuarantine(sqlSite.replica) == 0;

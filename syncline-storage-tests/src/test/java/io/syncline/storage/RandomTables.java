@@ -1,12 +1,12 @@
 package io.syncline.storage;
 
-import java.util.ArrayList;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Column;
-import java.util.Random;
 import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 
 /** Generates a schema, its migrations, and single-row statements for any of its versions. */
 final class RandomTables {

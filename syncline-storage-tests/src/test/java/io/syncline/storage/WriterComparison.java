@@ -2,15 +2,15 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.UnaryOperator;
-import java.util.ArrayList;
+import io.syncline.core.row.RowState;
+import io.syncline.core.schema.Table;
 import io.syncline.storage.row.InternalTable;
 import io.syncline.storage.row.RowClocks;
-import io.syncline.core.row.RowState;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.syncline.core.schema.Table;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Compares two copies of one site that had the same history, each through another writer. */
 final class WriterComparison {
@@ -34,7 +34,8 @@ final class WriterComparison {
         .containsExactly("'ok'");
     Stream<String> internalTables =
         InternalTable.readTables(pageSite.getDatabase()).keySet().stream()
-            .filter(name -> !WRITER_SPECIFIC_TABLES.contains(name) && !ignoredTables.contains(name));
+            .filter(
+                name -> !WRITER_SPECIFIC_TABLES.contains(name) && !ignoredTables.contains(name));
     Stream<String> liveTables =
         sqlSite.getSchema().getCatalog().getLiveTables().stream().map(Table::getName);
     for (String table : Stream.concat(liveTables, internalTables).toList()) {
@@ -43,13 +44,15 @@ final class WriterComparison {
           .containsExactlyInAnyOrderElementsOf(
               ReplicaFixture.queryRows(sqlSite, "SELECT * FROM " + table));
     }
-    assertThat(readClocks(pageSite, clockNormalizer)).containsExactlyElementsOf(readClocks(sqlSite, clockNormalizer));
+    assertThat(readClocks(pageSite, clockNormalizer))
+        .containsExactlyElementsOf(readClocks(sqlSite, clockNormalizer));
   }
 
   private static List<RowState> readClocks(Replica site, UnaryOperator<RowState> normalizer) {
     List<RowState> clocks = new ArrayList<>();
     for (Table table : site.getSchema().getCatalog().getLiveTables()) {
-      new RowClocks(site.getDatabase()).forEachClock(table, clock -> clocks.add(normalizer.apply(clock)));
+      new RowClocks(site.getDatabase())
+          .forEachClock(table, clock -> clocks.add(normalizer.apply(clock)));
     }
     return clocks;
   }

@@ -1,11 +1,8 @@
 package io.syncline.storage;
 
-import io.syncline.storage.merge.PhaseRunner;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
-import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
-import io.syncline.pages.wal.WriteScheduler;
 import io.syncline.storage.localtrigger.TriggerFilter;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.merge.ApplyPipeline;
@@ -13,9 +10,8 @@ import io.syncline.storage.merge.Durability;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.MergeStart;
 import io.syncline.storage.merge.MergeStores;
+import io.syncline.storage.merge.PhaseRunner;
 import io.syncline.storage.merge.RowRepairer;
-import io.syncline.storage.merge.StorageExecutors;
-import io.syncline.storage.merge.WriterMode;
 import io.syncline.storage.rebuild.load.SnapshotLoader;
 import io.syncline.storage.rebuild.load.StagedReplay;
 import io.syncline.storage.row.RowClockStore;

@@ -1,7 +1,5 @@
 package io.syncline.storage;
 
-import io.syncline.storage.merge.PhaseRunner;
-import io.syncline.storage.merge.PassOptions;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
@@ -49,6 +47,8 @@ import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.MergeStart;
 import io.syncline.storage.merge.MergeStores;
+import io.syncline.storage.merge.PassOptions;
+import io.syncline.storage.merge.PhaseRunner;
 import io.syncline.storage.merge.ResidualMerger;
 import io.syncline.storage.merge.RowRepairer;
 import io.syncline.storage.merge.StorageExecutors;
@@ -511,13 +511,14 @@ public final class Replica implements AutoCloseable {
    */
   public MergeResult mergeBatches(
       List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
-    return runMerge(() -> getMerger().mergeBatches(batches, start, streamOffsets, PhaseRunner.DIRECT));
+    return runMerge(
+        () -> getMerger().mergeBatches(batches, start, streamOffsets, PhaseRunner.DIRECT));
   }
 
   /**
    * Like {@link #mergeBatches(List, MergeStart, Map)}, but {@code interleaver} may use this replica
-   * during a pass. Saves, seals and {@link #mergeEarly} then count as made before the merge. Any other
-   * change of rows or of the schema makes it start again.
+   * during a pass. Saves, seals and {@link #mergeEarly} then count as made before the merge. Any
+   * other change of rows or of the schema makes it start again.
    */
   public MergeResult mergeBatches(
       List<Batch> batches,
@@ -835,7 +836,11 @@ public final class Replica implements AutoCloseable {
   private Merger getMerger() {
     PlannerStatistics.deleteSingleRowStatistics(database);
     if (merger == null) {
-      merger = new Merger(database.getFile(), new MergeStores.Settings(siteId, clock, scheduler, executors, writerMode, passOptions));
+      merger =
+          new Merger(
+              database.getFile(),
+              new MergeStores.Settings(
+                  siteId, clock, scheduler, executors, writerMode, passOptions));
     }
     merger.refreshSchema();
     return merger;

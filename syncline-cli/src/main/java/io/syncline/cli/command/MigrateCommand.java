@@ -1,6 +1,5 @@
 package io.syncline.cli.command;
 
-import io.syncline.sync.site.DeferredBacklog;
 import io.syncline.cli.output.ProgressBar;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
@@ -16,6 +15,7 @@ import io.syncline.planner.publish.MigrationWorkflow;
 import io.syncline.storage.Replica;
 import io.syncline.sync.depot.ConfirmedClockRecords;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.site.DeferredBacklog;
 import io.syncline.sync.site.Headquarters;
 import io.syncline.sync.site.ScratchDirectory;
 import io.syncline.sync.site.Site;

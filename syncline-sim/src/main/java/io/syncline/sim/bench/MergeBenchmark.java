@@ -1,17 +1,17 @@
 package io.syncline.sim.bench;
 
-import io.syncline.core.util.Text;
-import io.syncline.sync.depot.DepotNode;
-import io.syncline.sync.files.DurableFiles;
-import io.syncline.sync.security.Role;
-import io.syncline.sync.site.Site;
 import io.syncline.core.SynclineException;
+import io.syncline.core.util.Text;
 import io.syncline.sim.bench.workload.Author;
 import io.syncline.sim.bench.workload.ContentsChecker;
 import io.syncline.sim.bench.workload.EditMix;
 import io.syncline.sim.bench.workload.ExpectedContents;
 import io.syncline.sim.bench.workload.ReplicaAging;
 import io.syncline.sim.bench.workload.Workload;
+import io.syncline.sync.depot.DepotNode;
+import io.syncline.sync.files.DurableFiles;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.site.Site;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +32,8 @@ public final class MergeBenchmark extends BenchmarkCommand {
 
   @Option(
       names = "--aged-edits",
-      description = "Earlier edits whose row clocks the laptop has, at scale 1 (default: 20000000).")
+      description =
+          "Earlier edits whose row clocks the laptop has, at scale 1 (default: 20000000).")
   private long agedEditCount = 20_000_000;
 
   @Option(names = "--saves-per-second", description = "Of the application (default: 1).")
@@ -66,8 +67,7 @@ public final class MergeBenchmark extends BenchmarkCommand {
     }
     new ContentsChecker(ExpectedContents.of(workload, listWriters()), Workload.LATEST_VERSION)
         .checkContents(FleetBuilder.getDatabaseFile(directory));
-    printLine(
-        new ResultLine("merge").addField("edits", countEdits()).addField("contents", "ok"));
+    printLine(new ResultLine("merge").addField("edits", countEdits()).addField("contents", "ok"));
   }
 
   private long countEdits() {

@@ -29,7 +29,8 @@ final class ScatteredWriter implements AutoCloseable {
   ScatteredWriter(Workload workload, Path file, double savesPerSecond) {
     List<Edit> inserts =
         workload
-            .generateEdits(new Author(SITE_ID, Workload.LATEST_VERSION, EDIT_COUNT, EditMix.BALANCED))
+            .generateEdits(
+                new Author(SITE_ID, Workload.LATEST_VERSION, EDIT_COUNT, EditMix.BALANCED))
             .stream()
             .filter(edit -> edit.kind() == Edit.Kind.INSERT)
             .toList();

@@ -56,13 +56,16 @@ public final class ApplyPipeline implements AutoCloseable {
   }
 
   public long getMaxEditCount() {
-    return writers.selector().isUnlimited() ? Long.MAX_VALUE : Math.min(writers.selector().getMaxEditCount(), writers.pageSizer().getMaxEditCount());
+    return writers.selector().isUnlimited()
+        ? Long.MAX_VALUE
+        : Math.min(writers.selector().getMaxEditCount(), writers.pageSizer().getMaxEditCount());
   }
 
   /** Runs an {@link EarlyMerge}. */
   public MergeResult mergeEarly(List<Batch> batches, MergeStart start) {
     RowDependencies rows = new RowDependencies(stores, heldIndex, List.of(), Map.of());
-    return new EarlyMerge(stores, writers.sizer(), start, rows).mergeBatches(sortUnapplied(batches));
+    return new EarlyMerge(stores, writers.sizer(), start, rows)
+        .mergeBatches(sortUnapplied(batches));
   }
 
   /** A batch is later than those that its author had merged. */
@@ -87,7 +90,8 @@ public final class ApplyPipeline implements AutoCloseable {
             part ->
                 part.changeToken().equals(stores.connection.readChangeToken())
                     ? part
-                    : scheduleReceived(part.batches(), part.streamOffsets(), rows), phases);
+                    : scheduleReceived(part.batches(), part.streamOffsets(), rows),
+            phases);
     runOptimistically(
         rows,
         () ->
@@ -128,7 +132,8 @@ public final class ApplyPipeline implements AutoCloseable {
             writers,
             MergeStart.readState(stores.database),
             rows,
-            part -> scheduleStillHeld(part, rows), PhaseRunner.DIRECT);
+            part -> scheduleStillHeld(part, rows),
+            PhaseRunner.DIRECT);
     runOptimistically(rows, () -> replayStep(rows, executor));
     if (stores.held.isEmpty()) {
       heldIndex.clearIndex();

@@ -1,15 +1,15 @@
 package io.syncline.storage.merge;
 
-import java.util.ArrayList;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.row.Cell;
 import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.row.TimestampCodec;
-import io.syncline.core.codec.ValueCodec;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -17,8 +17,9 @@ import java.util.List;
  *
  * <p>Layout: the varint {@code cellCount << 2 | hasDelete << 1 | hasInsert}; the DELETE's time and
  * {@link DeletedRow}; the INSERT's time; the row's replaced time. Then, per cell, the varint {@code
- * columnId << 2 | hasReplacedTime << 1 | hasTime}, those times and the value. An omitted time equals
- * the previous one. Each time is relative to the previous write's, and the first to {@code baseTime}.
+ * columnId << 2 | hasReplacedTime << 1 | hasTime}, those times and the value. An omitted time
+ * equals the previous one. Each time is relative to the previous write's, and the first to {@code
+ * baseTime}.
  */
 final class ChangeCodec {
   private static final int HAS_INSERT = 1;

@@ -1,12 +1,12 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
+import io.syncline.core.migration.Migration;
+import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.syncline.core.migration.Migration;
-import io.syncline.core.SynclineException;
-import java.util.List;
 
 /**
  * Applies small batches ahead of a backlog that precedes them in the log, in transactions that a

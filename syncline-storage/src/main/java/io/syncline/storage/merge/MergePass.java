@@ -1,31 +1,31 @@
 package io.syncline.storage.merge;
 
-import io.syncline.storage.sqlite.InternalRowWriter;
-import java.util.Map;
-import io.syncline.storage.sqlite.Metadata;
-import java.util.TreeMap;
+import io.syncline.core.batch.Batch;
+import io.syncline.core.codec.Hash;
+import io.syncline.core.row.RowKey;
+import io.syncline.core.schema.Table;
+import io.syncline.pages.DuplicateKeysException;
+import io.syncline.pages.PageWriter;
 import io.syncline.pages.RowChanges;
 import io.syncline.pages.StreamTransaction;
-import io.syncline.core.batch.Batch;
-import java.util.function.BiConsumer;
-import io.syncline.storage.row.CommitListener;
-import io.syncline.storage.component.ComponentTable;
-import java.util.concurrent.ConcurrentHashMap;
 import io.syncline.pages.sqlite.Database;
-import io.syncline.pages.DuplicateKeysException;
-import io.syncline.core.codec.Hash;
-import io.syncline.storage.row.InternalRowSinks;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.syncline.pages.PageWriter;
+import io.syncline.storage.component.ComponentTable;
 import io.syncline.storage.registry.ReplicaComponents;
-import io.syncline.core.row.RowKey;
-import java.util.Set;
+import io.syncline.storage.row.CommitListener;
+import io.syncline.storage.row.InternalRowSinks;
 import io.syncline.storage.row.SqlChangeRecorder;
 import io.syncline.storage.row.StreamedClocks;
 import io.syncline.storage.row.StreamedTableWriter;
-import io.syncline.core.schema.Table;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import io.syncline.storage.sqlite.Metadata;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges any number of batches in one commit of the page writer, in bounded memory. Workers resolve
@@ -33,8 +33,9 @@ import io.syncline.core.schema.Table;
  * their clocks and the observers' rows.
  *
  * <p>A row whose inputs change afterwards is <em>repeated</em>: all that was written for it is
- * retracted, and it is merged again. That happens if an application saves it, if a seal or an {@link EarlyMerge}
- * writes its clock, if an UPDATE finds it absent, or if one of its batches is omitted because it updates a row that has not arrived.
+ * retracted, and it is merged again. That happens if an application saves it, if a seal or an
+ * {@link EarlyMerge} writes its clock, if an UPDATE finds it absent, or if one of its batches is
+ * omitted because it updates a row that has not arrived.
  */
 final class MergePass {
   /** Each worker holds several copies of its largest record. */
@@ -61,7 +62,9 @@ final class MergePass {
 
   private @Nullable StreamedClocks clocks;
 
-  /** They were recorded on a later snapshot than the page writer's, so the first rebase puts them. */
+  /**
+   * They were recorded on a later snapshot than the page writer's, so the first rebase puts them.
+   */
   private List<RowChanges> bookkeepingRows = List.of();
 
   /** The scheduler's part in a pass. */
@@ -85,7 +88,11 @@ final class MergePass {
 
   /** {@code changes} has the rows of {@code batches}, and perhaps those of others. */
   MergePass(
-      PageCommitter committer, SortedChanges changes, List<Batch> batches, Selection selection, PhaseRunner phases) {
+      PageCommitter committer,
+      SortedChanges changes,
+      List<Batch> batches,
+      Selection selection,
+      PhaseRunner phases) {
     this.phases = phases;
     this.committer = committer;
     this.changes = changes;
@@ -211,17 +218,21 @@ final class MergePass {
   private List<RowChanges> recordBookkeeping() {
     SqlMergeOutput output = new SqlMergeOutput(stores.database, /* isDeferred= */ false);
     try (SqlChangeRecorder recorder = committer.openRecorder()) {
-      return recorder
-          .recordChanges(
-              () -> {
-                if (committer.acceptRebasableCommits()) {
-                  Objects.requireNonNull(clocks).forEachOverwrittenKey(stores.database, (tableId, key) -> {
- ledger.discardSqlWrites(tableId, key); addStaleKey(tableId, key); });
-                }
-                ledger.replaySqlWrites(output);
-                output.flushWrites();
-                selection.recordBatches(batches);
-              });
+      return recorder.recordChanges(
+          () -> {
+            if (committer.acceptRebasableCommits()) {
+              Objects.requireNonNull(clocks)
+                  .forEachOverwrittenKey(
+                      stores.database,
+                      (tableId, key) -> {
+                        ledger.discardSqlWrites(tableId, key);
+                        addStaleKey(tableId, key);
+                      });
+            }
+            ledger.replaySqlWrites(output);
+            output.flushWrites();
+            selection.recordBatches(batches);
+          });
     }
   }
 

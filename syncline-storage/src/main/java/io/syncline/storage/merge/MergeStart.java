@@ -1,11 +1,11 @@
 package io.syncline.storage.merge;
 
-import java.util.function.Supplier;
-import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.integrity.ReplicaPosition;
+import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.log.VersionVector;
+import java.util.function.Supplier;
 
 /**
  * The state of a replica for which the batches of one merge were selected, outside the write lock.

@@ -69,7 +69,11 @@ public final class MergeStores {
       WriterMode writerMode,
       PassOptions passOptions) {
     public Settings(
-        int siteId, Clock clock, WriteScheduler scheduler, StorageExecutors executors, WriterMode writerMode) {
+        int siteId,
+        Clock clock,
+        WriteScheduler scheduler,
+        StorageExecutors executors,
+        WriterMode writerMode) {
       this(siteId, clock, scheduler, executors, writerMode, PassOptions.readProperties());
     }
   }

@@ -1,33 +1,34 @@
 package io.syncline.storage.merge;
 
-import java.util.Optional;
 import io.syncline.core.batch.Batch;
-import java.util.function.BiConsumer;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
-import io.syncline.storage.row.CommitListener;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.pages.PageTransaction;
+import io.syncline.pages.btree.TaskPool;
+import io.syncline.pages.file.PageCommit;
+import io.syncline.pages.file.PageWriteAbortedException;
+import io.syncline.pages.file.WalInspector;
 import io.syncline.pages.sqlite.Database;
-import io.syncline.storage.sqlite.InternalRowWriter;
-import io.syncline.storage.row.InternalTable;
-import java.util.List;
-import java.util.Map;
 import io.syncline.storage.component.MergeObserver;
 import io.syncline.storage.component.MergeScope;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.syncline.pages.file.PageCommit;
-import io.syncline.pages.PageTransaction;
-import io.syncline.pages.file.PageWriteAbortedException;
-import java.util.Queue;
-import io.syncline.core.row.RowKey;
+import io.syncline.storage.row.CommitListener;
+import io.syncline.storage.row.InternalTable;
 import io.syncline.storage.row.SqlChangeRecorder;
-import io.syncline.core.schema.Table;
-import io.syncline.pages.btree.TaskPool;
 import io.syncline.storage.row.UnsealedRows;
-import io.syncline.core.value.Value;
-import io.syncline.pages.file.WalInspector;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one merge through the page writer needs besides its rows: readers for the workers, the check
  * of other connections' commits, and the commit itself.
@@ -128,7 +129,11 @@ final class PageCommitter implements AutoCloseable {
     return stores
         .unsealedRows
         .findKeysAfter(previousMark)
-        .or(() -> mayBeSealed ? stores.unsealedRows.findKeysAfter(UnsealedRows.Mark.START) : Optional.empty())
+        .or(
+            () ->
+                mayBeSealed
+                    ? stores.unsealedRows.findKeysAfter(UnsealedRows.Mark.START)
+                    : Optional.empty())
         .orElseThrow(
             () -> new PageWriteAbortedException("the timestamps of unsealed edits changed"));
   }

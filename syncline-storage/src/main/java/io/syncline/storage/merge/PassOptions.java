@@ -5,12 +5,13 @@ package io.syncline.storage.merge;
  *
  * @param isEnabled whether page merges use it instead of {@link PageMerge}. It merges a backlog of
  *     any size in one commit, several times faster and with a fraction of the writes. It is off
- *     until storms with faults have passed on it; {@code -Dsyncline.merge.onePass=true} turns it on.
- *     See journal/one-pass-merge.md.
+ *     until storms with faults have passed on it; {@code -Dsyncline.merge.onePass=true} turns it
+ *     on. See journal/one-pass-merge.md.
  * @param sortHeapSize the bytes of sorted changes that stay on the heap; tests lower it with {@code
  *     -Dsyncline.merge.sortHeapSize}
- * @param minInterleavedEditCount from this size on, a merge of the log lets the replica's other tasks
- *     run during its pass; tests lower it with {@code -Dsyncline.merge.minInterleavedEditCount}
+ * @param minInterleavedEditCount from this size on, a merge of the log lets the replica's other
+ *     tasks run during its pass; tests lower it with {@code
+ *     -Dsyncline.merge.minInterleavedEditCount}
  */
 public record PassOptions(boolean isEnabled, long sortHeapSize, long minInterleavedEditCount) {
   private static final long MIN_GAP_SIZE = 32 << 20;

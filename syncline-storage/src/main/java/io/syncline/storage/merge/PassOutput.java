@@ -1,23 +1,24 @@
 package io.syncline.storage.merge;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
+import io.syncline.core.row.RowKey;
+import io.syncline.pages.file.PlanTooLargeException;
+import io.syncline.pages.sort.SortSpace;
 import io.syncline.storage.component.ComponentTable;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
+import io.syncline.storage.component.MergeOutput;
+import io.syncline.storage.integrity.RowReference;
 import io.syncline.storage.row.InternalRowSinks;
 import io.syncline.storage.sqlite.InternalRowWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.syncline.storage.component.MergeOutput;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.syncline.pages.file.PlanTooLargeException;
-import io.syncline.core.row.RowKey;
-import io.syncline.storage.integrity.RowReference;
-import io.syncline.pages.sort.SortSpace;
-import java.nio.charset.StandardCharsets;
+
 /**
  * Takes the rows of Syncline's own tables that the merge of one table's rows writes. It remembers
  * them by the merged row, so that a later output can retract them. Used by one thread at a time.

@@ -1,7 +1,7 @@
 package io.syncline.storage.merge;
 
-import java.util.concurrent.Executor;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Runs the long phases of a merge, which need neither the write lock nor the replica's thread. With
@@ -17,7 +17,9 @@ public final class PhaseRunner {
 
   /** Uses the replica's thread during a phase. */
   public interface Interleaver {
-    /** Runs other tasks until {@code phase} is done. Returns false, at any time, to end the merge. */
+    /**
+     * Runs other tasks until {@code phase} is done. Returns false, at any time, to end the merge.
+     */
     boolean runTasksUntil(CompletableFuture<?> phase);
   }
 

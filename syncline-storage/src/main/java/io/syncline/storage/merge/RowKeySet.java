@@ -1,12 +1,12 @@
 package io.syncline.storage.merge;
 
 import io.syncline.core.codec.ByteWriter;
-import java.util.function.Consumer;
-import java.util.List;
 import io.syncline.core.row.RowKey;
+import io.syncline.pages.sort.SortSpace;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import io.syncline.pages.sort.SortSpace;
+import java.util.function.Consumer;
 
 /** Keys of rows, in bounded memory. Any thread may add keys until the first is read. */
 final class RowKeySet implements AutoCloseable {

@@ -1,15 +1,15 @@
 package io.syncline.storage.merge;
 
-import java.util.Arrays;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.syncline.core.row.RowKey;
 import io.syncline.pages.sort.RecordCursor;
 import io.syncline.pages.sort.RecordSorter;
 import io.syncline.pages.sort.RecordWriter;
 import io.syncline.pages.sort.SortSpace;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records sorted by table and row key, in bounded memory. A sort key is the varint table id and the

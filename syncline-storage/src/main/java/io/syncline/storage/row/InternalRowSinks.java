@@ -1,20 +1,20 @@
 package io.syncline.storage.row;
 
-import java.util.Arrays;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
-import io.syncline.storage.sqlite.InternalRowWriter;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.syncline.pages.RowEditor;
-import io.syncline.pages.sqlite.Statement;
-import java.util.TreeMap;
-import io.syncline.core.value.Value;
 import io.syncline.core.codec.ValueCodec;
+import io.syncline.core.value.Value;
+import io.syncline.pages.RowEditor;
 import io.syncline.pages.RowSink;
 import io.syncline.pages.StreamTransaction;
+import io.syncline.pages.sqlite.Statement;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams rows of Syncline's own tables to the page writer, which has them after {@link #close}. A

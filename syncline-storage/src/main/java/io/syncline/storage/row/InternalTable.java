@@ -1,11 +1,11 @@
 package io.syncline.storage.row;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import io.syncline.pages.sqlite.Database;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of one of Syncline's own tables.

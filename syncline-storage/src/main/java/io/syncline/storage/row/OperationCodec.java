@@ -3,17 +3,18 @@ package io.syncline.storage.row;
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.row.Cell;
+import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Column;
+import io.syncline.core.schema.Table;
+import io.syncline.core.value.Value;
+import io.syncline.pages.PageTransaction;
+import io.syncline.pages.RowEditor;
+import io.syncline.pages.RowReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.syncline.pages.PageTransaction;
-import io.syncline.pages.RowEditor;
-import io.syncline.core.row.RowKey;
-import io.syncline.pages.RowReader;
-import io.syncline.core.schema.Table;
-import io.syncline.core.value.Value;
+
 /**
  * Encodes the {@link RowOperation}s of one table for the page writer. Immutable.
  *

@@ -2,14 +2,11 @@ package io.syncline.storage.row;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
-import io.syncline.core.codec.ValueCodec;
 import io.syncline.core.value.Value;
 import io.syncline.pages.PageTransaction;
 import io.syncline.pages.RowChanges;
 import io.syncline.pages.RowEditor;
-import io.syncline.pages.sqlite.Statement;
 import io.syncline.storage.sqlite.InternalRowWriter;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,23 +1,23 @@
 package io.syncline.storage.row;
 
-import java.util.function.BiConsumer;
-import io.syncline.pages.file.PageWriteAbortedException;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentSkipListMap;
-import io.syncline.pages.sqlite.Database;
-import io.syncline.storage.sqlite.InternalRowWriter;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.io.Reader;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
+import io.syncline.pages.file.PageWriteAbortedException;
+import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.sqlite.InternalRowWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The row clocks of one pass. Each cursor reads the stored clocks, and streams the blocks of one new
- * run without retaining them. A later cursor's run overrides an earlier one's. Thread-safe, except
- * that one thread at a time may use a table.
+ * The row clocks of one pass. Each cursor reads the stored clocks, and streams the blocks of one
+ * new run without retaining them. A later cursor's run overrides an earlier one's. Thread-safe,
+ * except that one thread at a time may use a table.
  */
 public final class StreamedClocks {
   /** The typical size of a row's entry, for choosing the runs that a new one absorbs. */
@@ -54,7 +54,8 @@ public final class StreamedClocks {
     int absorbedCount =
         expectedRowCount == 0
             ? 0
-            : new ClockCompactor(stored).countDueRuns(expectedRowCount * BYTES_PER_ROW, Long.MAX_VALUE);
+            : new ClockCompactor(stored)
+                .countDueRuns(expectedRowCount * BYTES_PER_ROW, Long.MAX_VALUE);
     return new StreamingCursor(table, stored, absorbedCount, output);
   }
 
@@ -163,7 +164,9 @@ public final class StreamedClocks {
       copyEntriesBefore(null);
       TableChange change =
           changesByTableId.computeIfAbsent(
-              table.getId(), id -> new TableChange(List.copyOf(stored.getRuns()), absorbedRuns, new ArrayList<>()));
+              table.getId(),
+              id ->
+                  new TableChange(List.copyOf(stored.getRuns()), absorbedRuns, new ArrayList<>()));
       change.addedRuns.addAll(writer.finishRun(0));
       absorbedRuns.forEach(run -> stored.deleteBlocks(run, null));
       stored.writeChanges(output);

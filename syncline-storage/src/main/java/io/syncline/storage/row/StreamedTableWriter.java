@@ -2,16 +2,16 @@ package io.syncline.storage.row;
 
 import io.syncline.core.codec.ByteReader;
 import io.syncline.core.codec.ByteWriter;
-import java.util.function.Consumer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.syncline.pages.file.PageWriteAbortedException;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.pages.RowSink;
 import io.syncline.pages.StreamTransaction;
+import io.syncline.pages.file.PageWriteAbortedException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the operations on one table to the page writer, which has them after {@link #close}. It
@@ -35,8 +35,8 @@ public final class StreamedTableWriter implements TableWriter {
    *
    * @param isRepeated whether its rows can have earlier operations; otherwise updated rows are
    *     assumed to exist, which saves a read of each
-   * @param missingRowListener receives, on any thread and perhaps repeatedly, the key of each UPDATE
-   *     whose row is absent
+   * @param missingRowListener receives, on any thread and perhaps repeatedly, the key of each
+   *     UPDATE whose row is absent
    */
   public StreamedTableWriter(
       Table table,

@@ -1,23 +1,23 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.batch.Batch;
-import java.util.concurrent.CompletableFuture;
-import io.syncline.sync.site.DeferredBacklog;
-import java.util.function.LongSupplier;
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.MergeStart;
 import io.syncline.storage.merge.PassOptions;
 import io.syncline.storage.merge.PhaseRunner;
-import io.syncline.storage.Replica;
+import io.syncline.sync.site.DeferredBacklog;
 import io.syncline.sync.site.Site;
-import io.syncline.storage.log.StreamLog;
-import java.util.function.Supplier;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * Keeps a site responsive while its backlogs are merged in passes: it defers a growing backlog, lets
- * the replica's other tasks run during a long pass, and merges small transactions early in both
- * cases. Confined to the replica's worker, except for {@link #isInterleaving}.
+ * Keeps a site responsive while its backlogs are merged in passes: it defers a growing backlog,
+ * lets the replica's other tasks run during a long pass, and merges small transactions early in
+ * both cases. Confined to the replica's worker, except for {@link #isInterleaving}.
  */
 final class BacklogScheduler implements AutoCloseable {
   /** The typical size of a logged edit. */

@@ -1,7 +1,5 @@
 package io.syncline.sync.protocol;
 
-import io.syncline.storage.log.Entry;
-import org.jspecify.annotations.Nullable;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.codec.ByteSource;
@@ -19,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The logged batches of one merge. Their bodies move to a temporary file if they are large, or stay
@@ -102,7 +101,8 @@ final class BatchSelection implements AutoCloseable {
         leavesBodiesInLog && size >= MIN_LOGGED_BODY_BYTES && byteCount + size > MAX_HEAP_BYTES;
     boolean isFull =
         batches.size() == MAX_BATCH_COUNT
-            || (!staysInLog && (copiedByteCount + size > MAX_BYTES || size > MAX_COPIED_BATCH_BYTES));
+            || (!staysInLog
+                && (copiedByteCount + size > MAX_BYTES || size > MAX_COPIED_BATCH_BYTES));
     if (isFull && !batches.isEmpty()) {
       return false;
     }

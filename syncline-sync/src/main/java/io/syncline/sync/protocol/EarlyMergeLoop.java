@@ -1,26 +1,26 @@
 package io.syncline.sync.protocol;
 
-import java.util.ArrayList;
 import io.syncline.core.batch.Batch;
-import io.syncline.storage.log.BatchCursor;
-import io.syncline.core.time.Clock;
-import java.util.stream.Collectors;
 import io.syncline.core.codec.Hash;
-import io.syncline.storage.log.LoggedBatch;
 import io.syncline.core.codec.MalformedDataException;
+import io.syncline.core.partition.Subscription;
+import io.syncline.core.time.Clock;
+import io.syncline.storage.Replica;
+import io.syncline.storage.log.BatchCursor;
+import io.syncline.storage.log.LoggedBatch;
+import io.syncline.storage.log.StreamLog;
+import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.merge.MergeStart;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.syncline.storage.merge.PassOptions;
-import io.syncline.storage.Replica;
-import java.util.Set;
-import io.syncline.storage.log.StreamLog;
-import io.syncline.core.partition.Subscription;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
-import io.syncline.storage.log.VersionVector;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the small transactions in a backlog whose merge is deferred or running, and passes them to
@@ -79,14 +79,19 @@ final class EarlyMergeLoop implements AutoCloseable {
     MergeResult result = batches.isEmpty() ? new MergeResult() : replica.mergeEarly(batches, start);
     availableWalBytes -= Math.max(0, replica.getWalByteCount() - walBytes);
     lastStepNanos = clock.getMonotonicNanos();
-    return new Step(result, result.hasProgress() ? batches.stream().mapToLong(batch -> batch.body().getSize()).sum() : 0);
+    return new Step(
+        result,
+        result.hasProgress()
+            ? batches.stream().mapToLong(batch -> batch.body().getSize()).sum()
+            : 0);
   }
 
   private List<Batch> readSmallBatches(Subscription subscription) {
     log = Objects.requireNonNullElseGet(log, logOpener);
     BatchCursor cursor =
         log.getReader()
-            .openBatchCursor(examinedOffsets.listMissing(log.getBatchHeads().restrictTo(subscription)));
+            .openBatchCursor(
+                examinedOffsets.listMissing(log.getBatchHeads().restrictTo(subscription)));
     List<Batch> batches = new ArrayList<>();
     long editCount = 0;
     for (long byteCount = 0; editCount < MAX_STEP_EDIT_COUNT && byteCount < MAX_STEP_BYTES; ) {

@@ -1,9 +1,9 @@
 package io.syncline.sync.protocol;
 
 import io.syncline.core.time.Clock;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Decides when a growing backlog is merged. A large merge rewrites most of the file however many

@@ -1,11 +1,11 @@
 package io.syncline.sync.protocol;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.syncline.core.SynclineException;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.Worker;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -71,8 +71,8 @@ public final class StorageWorker<R> {
   }
 
   /**
-   * Lets the running task wait for {@code future} while later tasks run, in their order. Returns false
-   * once the worker is closed or interrupted.
+   * Lets the running task wait for {@code future} while later tasks run, in their order. Returns
+   * false once the worker is closed or interrupted.
    */
   boolean runTasksUntil(CompletableFuture<?> future) {
     var unused = future.whenComplete((result, failure) -> notifyWaitingTask());

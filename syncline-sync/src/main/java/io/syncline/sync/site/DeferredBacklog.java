@@ -1,18 +1,18 @@
 package io.syncline.sync.site;
 
 import io.syncline.core.SynclineException;
-import java.nio.channels.FileChannel;
-import io.syncline.sync.files.FileLocks;
-import java.nio.file.Files;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import io.syncline.storage.Replica;
 import io.syncline.storage.log.StreamLog;
-import java.util.concurrent.TimeUnit;
-import java.io.UncheckedIOException;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.files.FileLocks;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a command make the site's running process merge a backlog that it defers. That process locks

@@ -3,11 +3,10 @@ package io.syncline.sync.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.syncline.core.time.Clock;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
 
 /** Runs the pacer against random arrivals and merges that cost a fixed part plus one per byte. */
 class MergePacerTest implements Clock {
