@@ -68,6 +68,8 @@ class MergePacerTest implements Clock {
   }
 
   private void runMerge(long durationMillis) {
-    pacer.callMerge(() -> nowMillis += durationMillis);
+    pacer.callMerge(() -> {
+ nowMillis += durationMillis;
+ return true; });
   }
 }
