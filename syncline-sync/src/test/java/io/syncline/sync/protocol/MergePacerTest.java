@@ -30,8 +30,8 @@ class MergePacerTest implements Clock {
   void stormTakesFewMergesAndDelaysNoEditForLong(long seed) {
     Random random = new Random(seed);
     long stormMillis = 600_000;
-    long bytesPerMilli = 500 + random.nextInt(1_200);
-    long maxFixedMillis = 5_000 + random.nextInt(15_000);
+    long bytesPerMilli = 500L + random.nextInt(1_200);
+    long maxFixedMillis = 5_000L + random.nextInt(15_000);
     long mergedMillis = 0;
     int mergeCount = 0;
     while (mergedMillis < stormMillis) {
@@ -68,8 +68,10 @@ class MergePacerTest implements Clock {
   }
 
   private void runMerge(long durationMillis) {
-    pacer.callMerge(() -> {
- nowMillis += durationMillis;
- return true; });
+    pacer.callMerge(
+        () -> {
+          nowMillis += durationMillis;
+          return true;
+        });
   }
 }
