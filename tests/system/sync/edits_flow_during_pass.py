@@ -10,7 +10,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from fleet import Fleet, check_equal, run_scenario, wait_until
-from support.sync_processes import start_watch
+from support.sync_processes import start_command, start_watch
 
 ROW_COUNT = 4_500
 OPTIONS = " -Dsyncline.merge.onePass=true -Dsyncline.merge.minInterleavedEditCount=4000"
@@ -29,7 +29,7 @@ def edit_during_pass(fleet: Fleet, is_control: bool) -> None:
     fleet.add_devices("ana", "ben")
     if not is_control:
         fleet.execute_sql(
-            "hq", "CREATE INDEX local_slow ON job(length(replace(hex(zeroblob(200000 + hours)), '0', '1')))"
+            "hq", "CREATE INDEX local_slow ON job(length(replace(hex(zeroblob(200000 + id)), '0', '1')))"
         )
     start_watch(fleet, "ben")
     fleet.execute_sql("ben", "INSERT INTO job VALUES (-2, 'ben', 0)")
@@ -40,7 +40,8 @@ def edit_during_pass(fleet: Fleet, is_control: bool) -> None:
         WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {ROW_COUNT}) INSERT INTO job SELECT i, 'ana', 1 FROM n;
         COMMIT""",
     )
-    fleet.sync_device("ana")
+    start_command(fleet, "ana_sync", "sync", "ana")
+    wait_until((fleet.root / "hq/backlog.lock").exists, "the start of the pass")
 
     fleet.execute_sql("hq", "INSERT INTO job VALUES (-3, 'hq', 0); UPDATE job SET state = 'done' WHERE id = 0")
     fleet.execute_sql("ben", "INSERT INTO job VALUES (-4, 'ben', 0)")
