@@ -29,7 +29,7 @@ def edit_during_pass(fleet: Fleet, is_control: bool) -> None:
     fleet.add_devices("ana", "ben")
     if not is_control:
         fleet.execute_sql(
-            "hq", "CREATE INDEX local_slow ON job(length(replace(hex(zeroblob(200000 + id)), '0', '1')))"
+            "hq", "CREATE INDEX local_slow ON job(length(hex(zeroblob(1000000 + id))))"
         )
     start_watch(fleet, "ben")
     fleet.execute_sql("ben", "INSERT INTO job VALUES (-2, 'ben', 0)")

@@ -101,6 +101,11 @@ final class PassOutput implements MergeOutput, AutoCloseable {
   }
 
   @Override
+  public void putRangeRow(String tableName, @Nullable Object... values) {
+    sinks.putRow(tableName, values);
+  }
+
+  @Override
   public void deleteRow(String tableName, Object... keyValues) {
     sinks.deleteRow(tableName, keyValues);
     recordKey(tableName, keyValues);
