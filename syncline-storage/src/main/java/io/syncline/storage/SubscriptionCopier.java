@@ -192,6 +192,13 @@ public final class SubscriptionCopier {
   }
 
   private Catalog copyContents(ReplicaSchema schema, BiConsumer<Database, Catalog> rowInserter) {
+    Subscription held = new PartitionStore(source).getSubscription();
+    if (!held.covers(subscription)) {
+      throw new SynclineException(
+          Text.format(
+              "cannot copy the partitions %s from a replica that holds only %s",
+              subscription, held));
+    }
     Catalog catalog = schema.getCatalog();
     Set<String> replicatedKeys = new SchemaBaseline(source).readEntries().keySet();
     List<SchemaObject> objects =

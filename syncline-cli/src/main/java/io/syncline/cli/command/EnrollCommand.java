@@ -91,6 +91,7 @@ final class EnrollCommand extends SiteCommand {
             : new EnrollmentCsv(role, depots)
                 .setPartitions(partitions, subscription)
                 .readRows(csvFile);
+    rows.forEach(EnrollCommand::checkRegionalDepotsEnabled);
     prepareOutput(site, rows);
     rows = enrollSites(site, rows);
     List<Report> reports = rows.stream().map(this::describeEnrollment).toList();
@@ -102,6 +103,22 @@ final class EnrollCommand extends SiteCommand {
             "Enrolled %s. Copy each credentials file privately to its machine, and run there:%n%s",
             TextFormat.formatCount(rows.size(), "site"), String.join("\n", lines)));
     return ExitCode.DONE;
+  }
+
+  /**
+   * A regional depot stores and merges only its own partitions, so its cost does not grow with the
+   * fleet. The switch is off until every command and runbook procedure supports such depots; see
+   * journal/regional-depots.md.
+   */
+  private static void checkRegionalDepotsEnabled(EnrollmentRow row) {
+    if (row.role().isDepot()
+        && !row.subscription().isAll()
+        && !Boolean.getBoolean("syncline.regionalDepots")) {
+      throw new SynclineException(
+          Text.format(
+              "'%s' cannot have a subscription: only a device can, and depots hold all partitions",
+              row.name()));
+    }
   }
 
   /** A name can be enrolled once, so every file must be writable before anything is enrolled. */

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that a site holds. It always includes the shared one. Immutable. */
@@ -54,6 +55,12 @@ public final class Subscription {
     return isAll
         ? other
         : of(names.stream().filter(name -> other.contains(Partitions.computeId(name))).toList());
+  }
+
+  public Subscription unionWith(Subscription other) {
+    return isAll || other.isAll
+        ? ALL
+        : of(Stream.concat(names.stream(), other.names.stream()).toList());
   }
 
   public boolean covers(Subscription other) {

@@ -10,6 +10,7 @@ import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
 import io.syncline.core.schema.Catalog;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -488,6 +489,24 @@ public final class SealedBatches {
         lastOffset,
         afterSequence,
         limit);
+  }
+
+  /** Returns the last receipt in each stream, with the partition of its batch. */
+  public List<StreamHead> listReceiptHeads() {
+    return listReceiptStreams().stream()
+        .flatMap(
+            streamId ->
+                database
+                    .queryFirst(
+                        "SELECT header, hash, receipt_offset FROM _syncline_sealed WHERE receipt_stream = ? AND receipt_offset > 0 ORDER BY receipt_offset DESC LIMIT 1",
+                        row ->
+                            new StreamHead(
+                                bodies.mapBatch(row).header().getPartitionId(),
+                                streamId,
+                                row.getLong(2)),
+                        streamId)
+                    .stream())
+        .toList();
   }
 
   /** Lists distinct streams with one index seek each. */

@@ -8,13 +8,13 @@ import java.nio.ByteBuffer;
  * match is 2^-64.
  */
 public record VectorDigest(long streamCount, long offsetSum, long hashSum) {
-  static final VectorDigest EMPTY = new VectorDigest(0, 0, 0);
+  public static final VectorDigest EMPTY = new VectorDigest(0, 0, 0);
 
   static VectorDigest ofEntry(long streamId, long offset) {
     return offset == 0 ? EMPTY : new VectorDigest(1, offset, mixBits(mixBits(streamId) + offset));
   }
 
-  VectorDigest add(VectorDigest other) {
+  public VectorDigest add(VectorDigest other) {
     return new VectorDigest(
         streamCount + other.streamCount, offsetSum + other.offsetSum, hashSum + other.hashSum);
   }

@@ -50,8 +50,18 @@ public final class VersionVector extends AbstractMap<Long, Long> {
 
   public void replaceWith(VersionVector other) {
     partitions.clear();
+    replacePartitions(other);
+  }
+
+  /** Replaces the streams of each partition that {@code other} has. */
+  public void replacePartitions(VersionVector other) {
     partitionIdsByStreamId = null;
     other.partitions.forEach((id, partition) -> partitions.put(id, partition.createCopy()));
+  }
+
+  /** Returns a read-only view in ascending order, which can include partitions without a stream. */
+  public Set<Integer> getPartitionIds() {
+    return Collections.unmodifiableSet(partitions.keySet());
   }
 
   /** Returns a copy with only the streams of {@code partitionIds}. */

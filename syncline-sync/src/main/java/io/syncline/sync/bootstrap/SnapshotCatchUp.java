@@ -68,9 +68,18 @@ public final class SnapshotCatchUp {
   private boolean isFirstSnapshot = true;
 
   private @Nullable ChangedRowsDownload interruptedDownload;
+  private boolean acceptsFewerPartitions;
 
   public SnapshotCatchUp(NodeServices services) {
     this.services = services;
+  }
+
+  /**
+   * Lets headquarters merge the snapshot of a regional depot. Until it has also caught up in the
+   * other partitions, it can show a part of a transaction that spans them.
+   */
+  public void acceptFewerPartitions() {
+    acceptsFewerPartitions = true;
   }
 
   /**
@@ -301,13 +310,21 @@ public final class SnapshotCatchUp {
       Link link, TransferProgress progress, Runnable clockCheck, int staleCount) {
     Path file = services.getSite().getSnapshotDownloadFile();
     ManifestRequest.Builder request =
-        ManifestRequest.newBuilder().setIsCatchUp(isFirstSnapshot).setIsFresh(staleCount > 0);
+        ManifestRequest.newBuilder()
+            .setIsCatchUp(isFirstSnapshot)
+            .setIsFresh(staleCount > 0)
+            .setAcceptsFewerPartitions(acceptsFewerPartitions);
+    Subscription subscription =
+        services
+            .getSite()
+            .getSubscription()
+            .intersectWith(services.getControl().getView().getSubscription(link.getPeer()));
     SnapshotExchange exchange = SnapshotExchange.of(link.getConnection());
     SlowDownloadDetector detector =
         new SlowDownloadDetector(services.getClock(), progress, exchange::cancelDownload);
     return services
         .getReplica()
-        .submit(replica -> replica.listSnapshotRequirements(services.getSite().getSubscription()))
+        .submit(replica -> replica.listSnapshotRequirements(subscription))
         .thenCompose(
             requirements ->
                 exchange.startDownload(
@@ -436,7 +453,7 @@ public final class SnapshotCatchUp {
       Path file, int senderId, Runnable clockCheck, boolean isLastAttempt) {
     boolean canDecline = canDecline();
     boolean isOldestDepot =
-        services.getControl().getView().getDepots().stream()
+        services.getControl().getView().listCoveringDepots().stream()
             .map(depot -> depot.identity().siteId())
             .noneMatch(siteId -> siteId != SiteIdentity.HEADQUARTERS_SITE_ID && siteId < senderId);
     isFirstSnapshot = false;
@@ -490,7 +507,14 @@ public final class SnapshotCatchUp {
     if (endsCorrectionWait && canDecline && !replica.getOutbox().isEmpty()) {
       return Optional.empty(); // That load holds the write lock, and an application is saving.
     }
-    if (!SubscriptionCopier.readSubscription(file).equals(replica.getSubscription())) {
+    Subscription snapshotSubscription = SubscriptionCopier.readSubscription(file);
+    if (!snapshotSubscription.equals(replica.getSubscription())
+        && services.getSite().getIdentity().role().isDepot()) {
+      // A depot never changes its partitions, and a replacement would remove the others.
+      SnapshotRecovery.dateCollectedEdits(
+          file, replica.getDatabase(), replica.getOutbox(), replica.getSchema().getCatalog());
+      return Optional.of(replica.mergeSnapshot(file));
+    } else if (!snapshotSubscription.equals(replica.getSubscription())) {
       return replaceContents(replica, file, canDecline, clockCheck);
     }
     try {

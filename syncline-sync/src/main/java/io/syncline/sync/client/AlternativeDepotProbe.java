@@ -10,22 +10,30 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Ends a watching device's connection to an isolated depot once another depot answers. */
+/**
+ * Ends a watching device's connection to a depot that cannot serve it fully, once another depot
+ * answers.
+ */
 final class AlternativeDepotProbe implements DepotDialer.Listener {
   private static final int INTERVAL_HEARTBEAT_COUNT = 30;
 
   private final NodeServices services;
   private @Nullable DepotDialer dialer;
-  private @Nullable Link isolatedLink;
+  private @Nullable Link currentLink;
+  private String reason = "";
   private int delayHeartbeatCount;
 
   AlternativeDepotProbe(NodeServices services) {
     this.services = services;
   }
 
-  /** Call once per heartbeat, with a null {@code link} unless the depot is isolated. */
-  void runHeartbeat(@Nullable Link link, Supplier<List<Address>> depots) {
-    isolatedLink = link;
+  /**
+   * Call once per heartbeat, with a null {@code link} unless there is a {@code reason} to leave its
+   * depot.
+   */
+  void runHeartbeat(@Nullable Link link, String reason, Supplier<List<Address>> depots) {
+    this.reason = reason;
+    currentLink = link;
     delayHeartbeatCount = Math.max(0, delayHeartbeatCount - 1);
     if (link == null || delayHeartbeatCount == 0) {
       stopProbe();
@@ -50,9 +58,9 @@ final class AlternativeDepotProbe implements DepotDialer.Listener {
   public void onConnection(DepotDialer.Attempt attempt) {
     Link other = attempt.handshake().getLink();
     other.close();
-    if (isolatedLink != null && !isolatedLink.getPeer().equals(other.getPeer())) {
-      isolatedLink.closeWithFailure(
-          Link.createUnreachableError(isolatedLink.getPeer().name() + " reaches no other depot"));
+    if (currentLink != null && !currentLink.getPeer().equals(other.getPeer())) {
+      currentLink.closeWithFailure(
+          Link.createUnreachableError(currentLink.getPeer().name() + " " + reason));
     }
   }
 

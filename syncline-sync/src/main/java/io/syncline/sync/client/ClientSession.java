@@ -25,6 +25,7 @@ import io.syncline.sync.protocol.wire.Status;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.PeerText;
 import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.ForeignPartitionException;
 import io.syncline.sync.wire.Handshakes;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.ProtocolException;
@@ -377,6 +378,9 @@ final class ClientSession implements Link.Listener, PushSender.Target {
         Text.format(
             "%s did not accept this site's edits, which stay saved: %s",
             link.getPeer().name(), PeerText.sanitizeText(rejection.getDescription()));
+    if (rejection.getIsForeignPartition()) {
+      return new ForeignPartitionException(message);
+    }
     return rejection.getLeadMillis() > 0
         ? new ClockSkewException(message, rejection.getLeadMillis(), false)
         : new SynclineException(message);

@@ -6,19 +6,19 @@ import io.syncline.storage.collection.StaleSnapshotException;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.report.SyncProblem;
 import io.syncline.sync.control.FleetView;
+import io.syncline.sync.control.PartitionHolders;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.security.SiteIdentity;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * Recognizes that a restored depot lacks entries which this site has merged and no longer has in
  * its log.
  */
 final class DepotLoss {
-  /** In a fleet of at most this many depots, a device deletes only ranges that all of them hold. */
-  private static final int REPLICATION_FACTOR = 3;
 
   private static final String LOSS_TEXT = "has lost edits that this site has";
 
@@ -45,13 +45,19 @@ final class DepotLoss {
       Set<Long> unavailableStreamIds) {
     SiteIdentity depot = agreement.link().getPeer();
     FleetView view = services.getControl().getView();
-    boolean wasHeldByAll = view.getDepots().size() <= REPLICATION_FACTOR;
+    // With so few holders, a device deletes only ranges that all of them have.
+    LongPredicate wasHeldByAll =
+        streamId ->
+            view.getHolders()
+                    .listHolders(agreement.sentVector().getHead(streamId).partitionId())
+                    .size()
+                <= PartitionHolders.REPLICATION_FACTOR;
     long entryCount =
         agreement.peerVector().listMissing(agreement.sentVector()).stream()
             .filter(gap -> unavailableStreamIds.contains(gap.streamId()))
             .filter(
                 gap ->
-                    wasHeldByAll
+                    wasHeldByAll.test(gap.streamId())
                         || StreamIds.getDepotId(gap.streamId()) == depot.siteId()
                         || view.isRevoked(StreamIds.getDepotId(gap.streamId())))
             .mapToLong(gap -> gap.endOffset() - gap.startOffset())

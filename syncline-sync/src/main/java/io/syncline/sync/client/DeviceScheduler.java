@@ -20,12 +20,11 @@ import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.Link;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +40,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
   private final SyncListener listener;
   private final EventLoop eventLoop;
   private final AlternativeDepotProbe depotProbe;
+  private final DepotSelector depotSelector;
   private final Deque<Request> requests = new ArrayDeque<>();
   private final List<Failover<?>> failovers = new ArrayList<>();
   private final OwnEntryResolver ownEntries;
@@ -73,6 +73,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
   DeviceScheduler(NodeServices services, SyncListener listener) {
     this.services = services;
     this.listener = listener;
+    depotSelector = new DepotSelector(services);
     depotProbe = new AlternativeDepotProbe(services);
     eventLoop = services.getEnvironment().getEventLoop();
 
@@ -221,8 +222,15 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
             .thenCompose(
                 unused ->
                     SnapshotCatchUp.restoreMissingDatabase(
-                        services, listAddresses(depots), started::reportDownload))
-            .thenCompose(unused -> failover.start())
+                        services, depotSelector.listAddresses(depots), started::reportDownload))
+            .thenCompose(unused -> depotSelector.readPendingPartitions())
+            .thenCompose(
+                hasChanged -> {
+                  if (hasChanged) {
+                    failover.updateAddresses();
+                  }
+                  return failover.start();
+                })
             .exceptionallyCompose(this::recordRefusal)
             .exceptionallyCompose(this::recordRoundFailure),
         outcome -> {
@@ -323,28 +331,19 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
   }
 
   private <T> Failover<T> createFailover(List<Address> depots, Failover.Exchange<T> exchange) {
-    List<Address> addresses = new ArrayList<>(listAddresses(depots));
-    if (lostAddress != null && addresses.remove(lostAddress)) {
-      addresses.add(lostAddress);
-    }
-    Failover<T> failover = new Failover<>(services, addresses, lostAddress == null, exchange);
+    Address lastAddress = lostAddress;
+    Failover<T> failover =
+        new Failover<>(
+            services,
+            () ->
+                depotSelector.listAddresses(depots).stream()
+                    .sorted(Comparator.comparing(address -> address.equals(lastAddress)))
+                    .toList(),
+            lastAddress == null,
+            exchange);
     failovers.add(failover);
     startTimers();
     return failover;
-  }
-
-  /** The site's own list: the depots named at enrollment, then the others in random order. */
-  private List<Address> listAddresses(List<Address> depots) {
-    if (!depots.isEmpty()) {
-      return depots;
-    }
-    List<Address> addresses = new ArrayList<>(services.getSite().getDepotAddresses());
-    int enrolledCount =
-        Set.copyOf(services.getSite().getControlStore().getEnrollmentAddresses()).size();
-    Collections.shuffle(
-        addresses.subList(enrolledCount, addresses.size()),
-        new Random(services.getEnvironment().getRandom().nextLong()));
-    return addresses;
   }
 
   private void removeFailover(Failover<?> failover) {
@@ -391,10 +390,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
     List.copyOf(failovers).forEach(Failover::runHeartbeat);
     reportBlockingLock();
     pushBesideMerge();
-    ClientSession session = isLive ? getSession() : null;
-    depotProbe.runHeartbeat(
-        session != null && session.isDepotIsolated() ? session.getLink() : null,
-        () -> listAddresses(Objects.requireNonNullElse(watchedDepots, List.of())));
+    probeOtherDepots(isLive ? getSession() : null);
     if (watchedDepots != null && round == null) {
       services.getApplier().requestStep(); // Replays offline, for example after an unpin.
       // Another process can have stored the new address of a depot.
@@ -420,7 +416,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
             < services.getSettings().heartbeatMillis()) {
       return;
     }
-    List<Address> addresses = new ArrayList<>(listAddresses(roundDepots));
+    List<Address> addresses = new ArrayList<>(depotSelector.listAddresses(roundDepots));
     if (addresses.remove(session.getAddress())) {
       addresses.add(session.getAddress());
     }
@@ -435,6 +431,25 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
             .thenCompose(unused -> reader.close()),
         unused -> {},
         failure -> LOGGER.debug("cannot close the replica", failure));
+  }
+
+  private void probeOtherDepots(@Nullable ClientSession session) {
+    boolean isIsolated = session != null && session.isDepotIsolated();
+    depotProbe.runHeartbeat(
+        session != null
+                && (isIsolated
+                    || !depotSelector.holdsPendingPartitions(session.getLink().getPeer()))
+            ? session.getLink()
+            : null,
+        isIsolated ? "reaches no other depot" : "does not hold a partition that this site has left",
+        () -> {
+          List<Address> addresses =
+              new ArrayList<>(
+                  depotSelector.listAddresses(
+                      Objects.requireNonNullElse(watchedDepots, List.of())));
+          addresses.removeAll(isIsolated ? Set.of() : depotSelector.selectPartialAddresses());
+          return addresses;
+        });
   }
 
   private void reportBlockingLock() {

@@ -16,6 +16,7 @@ import io.syncline.sync.runtime.Backoff;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
 import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.ForeignPartitionException;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.PeerBusyException;
 import io.syncline.sync.wire.ProtocolException;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,12 +55,13 @@ final class Failover<T> implements DepotDialer.Listener {
   private static final int MAX_BUSY_HEARTBEAT_COUNT = 600;
 
   private final NodeServices services;
-  private final List<Address> addresses;
+  private final Supplier<List<Address>> addressSource;
   private final boolean prefersFirst;
   private final Exchange<T> exchange;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final Map<Address, RuntimeException> failures = new LinkedHashMap<>();
   private final Deque<Address> remainingAddresses = new ArrayDeque<>();
+  private List<Address> addresses;
   private @Nullable DepotDialer dialer;
   private DepotDialer.@Nullable Attempt attempt;
   private @Nullable SilentDepotProbe silenceProbe;
@@ -103,16 +106,26 @@ final class Failover<T> implements DepotDialer.Listener {
   }
 
   Failover(
-      NodeServices services, List<Address> addresses, boolean prefersFirst, Exchange<T> exchange) {
+      NodeServices services,
+      Supplier<List<Address>> addressSource,
+      boolean prefersFirst,
+      Exchange<T> exchange) {
     this.prefersFirst = prefersFirst;
     this.services = services;
-    this.addresses = addresses;
+    this.addressSource = addressSource;
+    addresses = addressSource.get();
     this.exchange = exchange;
   }
 
   CompletableFuture<T> start() {
     startPass();
     return result;
+  }
+
+  /** Reads the addresses again, because the site's partitions decide which depots can serve it. */
+  void updateAddresses() {
+    addresses = addressSource.get();
+    failures.keySet().retainAll(addresses);
   }
 
   /** Returns the address of the last depot that answered, or null. */
@@ -248,6 +261,13 @@ final class Failover<T> implements DepotDialer.Listener {
     } else {
       recordFailure(failed.address(), failure, true);
     }
+    if (failure instanceof ForeignPartitionException) {
+      updateAddresses(); // The handshake can have delivered a new subscription.
+      remainingAddresses.clear();
+      addresses.stream()
+          .filter(address -> !failures.containsKey(address))
+          .forEach(remainingAddresses::add);
+    }
     dialNextDepot();
   }
 
@@ -327,6 +347,7 @@ final class Failover<T> implements DepotDialer.Listener {
         : isTransient(failure)
             || failure instanceof TransportException
             || failure instanceof ProtocolException
+            || failure instanceof ForeignPartitionException
             || failure instanceof MalformedDataException
             || (failure instanceof StaleSnapshotException && ++staleCount < MAX_STALE_DEPOT_COUNT)
             || failure instanceof RangeConflictException;

@@ -213,8 +213,8 @@ final class StatusReporter {
     if (log.countRetainedBytes() > MAX_GRACE_BYTES) {
       return OptionalLong.of(0);
     }
-    // A fleet's only depot has no peer from which to regain ranges after a restore.
-    return services.getControl().getView().getDepots().size() > 1
+    // A partition's only holder has no peer from which to regain ranges after a restore.
+    return services.getControl().getView().listCoveringDepots().size() > 1
             && log.getTruncator().hasRecordOlderThan(2 * RANGE_GRACE_MILLIS)
         ? OptionalLong.of(RANGE_GRACE_MILLIS)
         : OptionalLong.empty();

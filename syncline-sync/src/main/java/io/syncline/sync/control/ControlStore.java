@@ -4,6 +4,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.migration.Migration;
 import io.syncline.core.migration.Publication;
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
@@ -122,10 +123,18 @@ public final class ControlStore implements AutoCloseable {
     return identityFile.depotAddresses();
   }
 
-  /** Returns the addresses given at enrollment, then those that other depots announced. */
+  /**
+   * Returns the addresses given at enrollment, then those that other depots announced. Omits the
+   * regional depots that lack a partition of this site.
+   */
   public List<Address> getDepotAddresses() {
+    FleetView current = view;
+    Subscription subscription = current.getSubscription(getIdentity());
     Set<Address> addresses = new LinkedHashSet<>(getEnrollmentAddresses());
-    for (DepotInfo depot : view.getDepots()) {
+    current.getDepots().stream()
+        .filter(depot -> !depot.partitions().covers(subscription))
+        .forEach(depot -> addresses.remove(depot.address()));
+    for (DepotInfo depot : current.listCoveringDepots()) {
       if (depot.address() != null && !depot.identity().equals(getIdentity())) {
         addresses.add(depot.address());
       }
@@ -133,11 +142,13 @@ public final class ControlStore implements AutoCloseable {
     return List.copyOf(addresses);
   }
 
-  /** Like {@link #getDepotAddresses}, but gives the only depot of a fleet its own address. */
+  /** Like {@link #getDepotAddresses}, but gives a depot its own address if no other covers it. */
   public List<Address> getServerAddresses() {
     List<Address> addresses = getDepotAddresses();
     return addresses.isEmpty()
-        ? view.getDepots().stream().flatMap(depot -> Stream.ofNullable(depot.address())).toList()
+        ? view.listCoveringDepots().stream()
+            .flatMap(depot -> Stream.ofNullable(depot.address()))
+            .toList()
         : addresses;
   }
 

@@ -11,4 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param address where it last announced that it serves; null if it never has
  */
 public record DepotInfo(
-    SiteIdentity identity, VerifyingKey verifyingKey, @Nullable Address address) {}
+    SiteIdentity identity,
+    VerifyingKey verifyingKey,
+    @Nullable Address address,
+    PartitionIdSet partitions) {}

@@ -38,6 +38,8 @@ public final class FleetView {
   private final Set<Integer> distrustedSiteIds = new HashSet<>();
   private final List<SkippedPredecessor> skippedPredecessors = new ArrayList<>();
   private final List<DepotInfo> depots = new ArrayList<>();
+  private final Map<Integer, PartitionIdSet> partitionsByDepotId = new HashMap<>();
+  private final PartitionHolders holders;
   private final StorePosition position;
   private final CertificateDigests certificateDigests;
   private final PartitionRecords partitionRecords;
@@ -51,6 +53,7 @@ public final class FleetView {
     this.position = StorePosition.EMPTY;
     this.certificateDigests = CertificateDigests.EMPTY;
     this.partitionRecords = PartitionRecords.EMPTY;
+    this.holders = new PartitionHolders(List.of());
   }
 
   /** Creates the view that {@code previous} becomes with {@code records}. */
@@ -68,6 +71,7 @@ public final class FleetView {
     chainHash = previous.chainHash;
     featureLevelNumber = previous.featureLevelNumber;
     depotCertificates.putAll(previous.depotCertificates);
+    partitionsByDepotId.putAll(previous.partitionsByDepotId);
     addressRecords.putAll(previous.addressRecords);
     revocations.putAll(previous.revocations);
     revocationsByName.putAll(previous.revocationsByName);
@@ -80,14 +84,36 @@ public final class FleetView {
       int siteId = certificate.identity().siteId();
       if (!isRevoked(siteId)) {
         depots.add(
-            new DepotInfo(certificate.identity(), certificate.verifyingKey(), findAddress(siteId)));
+            new DepotInfo(
+                certificate.identity(),
+                certificate.verifyingKey(),
+                findAddress(siteId),
+                getDepotPartitions(siteId)));
       }
     }
+    holders = new PartitionHolders(depots);
   }
 
   /** Returns the unrevoked depots, headquarters included, by site id. */
   public List<DepotInfo> getDepots() {
     return Collections.unmodifiableList(depots);
+  }
+
+  public PartitionHolders getHolders() {
+    return holders;
+  }
+
+  /**
+   * Returns the unrevoked depots that hold every partition of this site. No other depot answers it.
+   * Includes this site if it is a depot.
+   */
+  public List<DepotInfo> listCoveringDepots() {
+    return holders.listCoveringDepots(getSubscription(credentials.getIdentity()));
+  }
+
+  /** Returns all partitions unless {@code siteId} is a regional depot, which can be revoked. */
+  public PartitionIdSet getDepotPartitions(int siteId) {
+    return partitionsByDepotId.getOrDefault(siteId, PartitionIdSet.ALL);
   }
 
   /** Returns the unrevoked depots that have announced an address, other than headquarters. */
@@ -169,7 +195,7 @@ public final class FleetView {
 
   /** Returns the partitions that {@code site} may receive. */
   public Subscription getSubscription(SiteIdentity site) {
-    return site.role().isDepot() || !isPartitioned()
+    return isFullCopyWithoutRecord(site)
         ? Subscription.ALL
         : partitionRecords.getSubscription(site.siteId());
   }
@@ -179,9 +205,13 @@ public final class FleetView {
    * each.
    */
   public Subscription getWritablePartitions(SiteIdentity site) {
-    return site.role().isDepot() || !isPartitioned()
+    return isFullCopyWithoutRecord(site)
         ? Subscription.ALL
         : partitionRecords.getWritablePartitions(site.siteId());
+  }
+
+  private boolean isFullCopyWithoutRecord(SiteIdentity site) {
+    return site.role().isDepot() ? getDepotPartitions(site.siteId()).isAll() : !isPartitioned();
   }
 
   public PartitionRecords getPartitionRecords() {
@@ -243,6 +273,11 @@ public final class FleetView {
       case DEPOT_CERTIFICATE -> {
         SiteCertificate certificate = record.getCertificate();
         depotCertificates.putIfAbsent(record.getSubject(), certificate);
+        if (record.body().getDepotPartitionIdsCount() > 0) {
+          partitionsByDepotId.put(
+              record.getSubject(),
+              new PartitionIdSet(Set.copyOf(record.body().getDepotPartitionIdsList())));
+        }
         applyOwnRenewal(certificate);
       }
       case REVOCATION -> applyRevocation(record);

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** What the records of partitions and subscriptions say. Immutable once constructed. */
 public final class PartitionRecords {
@@ -41,11 +40,7 @@ public final class PartitionRecords {
     DeviceRecords addRecord(ControlRecord record) {
       Subscription added =
           decodeSubscription(record.body().getSubscription().getPartitionNamesList());
-      Subscription newUnion =
-          added.isAll() || union.isAll()
-              ? Subscription.ALL
-              : Subscription.of(
-                  Stream.concat(union.getNames().stream(), added.getNames().stream()).toList());
+      Subscription newUnion = union.unionWith(added);
       long issueMillis = record.body().getIssueMillis();
       return issueMillis > latestMillis
               || (issueMillis == latestMillis && record.getId() > latestId)

@@ -11,8 +11,10 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.ControlStore;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.wire.ClockComparison;
 import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.ForeignPartitionException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +46,7 @@ final class BatchChecker {
    *
    * @param known replaces the check of schema and structure if it is about this batch
    * @throws ClockSkewException if the batch is acceptable only later
+   * @throws ForeignPartitionException if only another depot can accept it
    * @throws MalformedDataException if it is never acceptable
    */
   BatchHeader checkBatch(ByteSource encoded, int authorId, @Nullable ValidationResult known) {
@@ -56,6 +59,7 @@ final class BatchChecker {
               authorId, header.siteId()));
     }
     checkTimestamps(header);
+    checkPartition(header);
     ValidationResult validation =
         known != null && known.batchHash().equals(batch.hash()) ? known : checkContents(batch);
     if (validation.failure() != null) {
@@ -71,6 +75,19 @@ final class BatchChecker {
       return new ValidationResult(batch.hash(), null);
     } catch (MalformedDataException e) {
       return new ValidationResult(batch.hash(), e);
+    }
+  }
+
+  private void checkPartition(BatchHeader header) {
+    SiteIdentity depot = controlStore.getIdentity();
+    if (!controlStore
+        .getView()
+        .getDepotPartitions(depot.siteId())
+        .contains(header.getPartitionId())) {
+      throw new ForeignPartitionException(
+          Text.format(
+              "batch sequence=%d belongs to a partition that %s does not hold; it and the later ones need headquarters, or a depot that also holds that partition",
+              header.sequence(), depot.name()));
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 final class BatchIngestor {
   private final LogService log;
   private final Gossip gossip;
+
   private final OwnStreams ownStreams;
   private final BatchChecker checker;
   private long acceptedBatchCount;
@@ -21,6 +22,7 @@ final class BatchIngestor {
   BatchIngestor(NodeServices services, Clock clock, Gossip gossip) {
     this.gossip = gossip;
     log = services.getLog();
+
     ownStreams =
         new OwnStreams(
             services.getSite().getCredentials(),

@@ -9,6 +9,7 @@ import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.report.SyncProblem;
 import io.syncline.sync.protocol.Applier;
+import io.syncline.sync.integrity.RepairedRows;
 import io.syncline.sync.protocol.LogService;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.RangeCache;
@@ -324,6 +325,11 @@ final class Depot implements Gossip.Host, LogService.Listener {
   @Override
   public void addLink(Link link) {
     links.add(link);
+  }
+
+  @Override
+  public RepairedRows getRepairedRows() {
+    return comparisons.getComparer().getRepairedRows();
   }
 
   @Override

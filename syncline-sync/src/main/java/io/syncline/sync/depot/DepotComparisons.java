@@ -1,6 +1,8 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.partition.Partitions;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.PartitionRecords;
 import io.syncline.sync.integrity.ComparisonServer;
 import io.syncline.sync.integrity.ContentComparer;
 import io.syncline.sync.integrity.HistoryFetcher;
@@ -115,19 +117,25 @@ final class DepotComparisons {
     return hasCollectionFailed;
   }
 
-  /** Returns the connected neighbors, each first in turn; empty while the depot has other work. */
+  /**
+   * Returns the connected neighbors that cover this depot, each first in turn; empty while the
+   * depot has other work.
+   */
   private Optional<List<Address>> choosePeers() {
     Gossip gossip = depot.getGossip();
     if (server.isBusy(comparer.isUrgent())
-        || gossip.isIsolated()
+        || gossip.isIsolated(Partitions.SHARED_ID)
         || depot.getReadiness().getUnavailableReason() != null) {
       return Optional.empty();
     }
     List<Address> addresses = new ArrayList<>();
-    services.getControl().getView().getDepots().stream()
+    services.getControl().getView().listCoveringDepots().stream()
         .filter(peer -> gossip.isConnected(peer.identity().siteId()))
         .flatMap(peer -> Stream.ofNullable(peer.address()))
         .forEach(addresses::add);
+    if (addresses.isEmpty() && gossip.isIsolated(PartitionRecords.FULL_COPY_ID)) {
+      return Optional.empty(); // Without a peer, a part would count as compared.
+    }
     Collections.rotate(addresses, pollCount++);
     comparer.setRequiredDepots(listRequiredDepots());
     return Optional.of(addresses);
@@ -139,7 +147,7 @@ final class DepotComparisons {
    */
   private List<Address> listRequiredDepots() {
     boolean isHeadquarters = services.getSite().getIdentity().role() == Role.HEADQUARTERS;
-    return services.getControl().getView().getDepots().stream()
+    return services.getControl().getView().listCoveringDepots().stream()
         .filter(peer -> (peer.identity().role() == Role.HEADQUARTERS) != isHeadquarters)
         .sorted(
             Comparator.comparing(peer -> !depot.getGossip().isConnected(peer.identity().siteId())))

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * An immutable view of a running depot.
  *
  * @param unavailableReason why the depot does not serve devices; null if it does
- * @param isIsolated whether the fleet has other depots and none of them is connected
+ * @param isIsolated whether the fleet has other depots and none of them is connected; at a regional
+ *     depot, whether that holds for the holders of one of its partitions
  * @param problem a condition that needs an operator; null if there is none
  * @param maxWatcherLagMillis the longest time for which entries wait here for a watching device
  * @param logByteCount the size of the retained ranges

@@ -1,18 +1,24 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Partitions;
+import io.syncline.core.util.Text;
 import io.syncline.storage.batch.SkippedEntries;
-import io.syncline.storage.log.Interval;
+import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.bootstrap.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.TransportException;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.snapshot.TransferProgress;
 import io.syncline.sync.wire.Link;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,8 +71,23 @@ final class GapRecovery {
     return problem;
   }
 
-  /** Returns whether {@code data.db} may show entries that the log cannot offer a device yet. */
-  boolean isLogBehindReplica() {
+  /**
+   * Returns whether {@code data.db} may show entries that the log lacks, and that a neighbor can
+   * supply.
+   */
+  boolean awaitsNeighbors() {
+    return !gossip.isIsolated(Partitions.SHARED_ID)
+        && isLogBehindReplica()
+        && (isWorking || streamUnloggedHeads().findAny().isPresent());
+  }
+
+  /** Returns the applied heads that exceed the log's, except in isolated partitions. */
+  private Stream<StreamHead> streamUnloggedHeads() {
+    return services.getApplier().getApplied().listHeadsAhead(services.getLog().getHeads()).stream()
+        .filter(head -> !gossip.isIsolated(head.partitionId()));
+  }
+
+  private boolean isLogBehindReplica() {
     isLogBehindReplica &=
         isWorking || !services.getLog().getHeads().covers(services.getApplier().getApplied());
     return isLogBehindReplica;
@@ -134,7 +155,7 @@ final class GapRecovery {
   /**
    * Skips up to the neighbors' floor where {@code data.db} reaches it. Skips to the applied offset
    * where no neighbor has anything more, so that what only {@code data.db} has reaches the others
-   * as a snapshot; an isolated depot waits, since its peers may have those ranges.
+   * as a snapshot; an isolated partition waits, since its peers may have those ranges.
    */
   private VersionVector findSkippedOffsets(List<FetchScheduler.Gap> gaps) {
     VersionVector applied = services.getApplier().getApplied();
@@ -144,12 +165,13 @@ final class GapRecovery {
         .forEach(
             gap ->
                 skipped.setHead(applied.getHead(gap.streamId()).withOffset(gap.logStartOffset())));
-    if (gossip.isCaughtUp() && !gossip.isIsolated()) {
-      for (Interval unlogged : services.getLog().getHeads().listMissing(applied)) {
-        if (gossip.getReachableOffset(unlogged.streamId()) == unlogged.startOffset()) {
-          skipped.setHead(applied.getHead(unlogged.streamId()));
-        }
-      }
+    if (gossip.isCaughtUp()) {
+      VersionVector heads = services.getLog().getHeads();
+      streamUnloggedHeads()
+          .filter(
+              head ->
+                  gossip.getReachableOffset(head.streamId()) == heads.getOffset(head.streamId()))
+          .forEach(skipped::setHead);
     }
     return skipped;
   }
@@ -159,24 +181,51 @@ final class GapRecovery {
     skipped.listHeadsAhead(log.getHeads()).forEach(log::skipStream);
   }
 
+  /**
+   * Of the neighbors that have the entries of {@code gap}, prefers one that holds every partition
+   * of this depot.
+   */
+  private GossipSession selectSource(FetchScheduler.Gap gap) {
+    long headOffset = services.getLog().getHeads().getOffset(gap.streamId());
+    return gossip.getSessions().stream()
+        .filter(session -> session.getHeadOffset(gap.streamId()) > headOffset)
+        .min(
+            Comparator.comparing((GossipSession session) -> !coversThisDepot(session))
+                .thenComparing(session -> session.getDepotId() != gap.depotId()))
+        .orElseThrow();
+  }
+
+  private boolean coversThisDepot(GossipSession session) {
+    return session.getPartitions().equals(services.getLogPartitions());
+  }
+
+  /**
+   * Only headquarters loads a snapshot of fewer partitions. The other depots then load its
+   * snapshot.
+   */
   private CompletableFuture<Boolean> loadSnapshot(FetchScheduler.Gap gap) {
-    Link link =
-        gossip.getSessions().stream()
-            .filter(session -> session.getDepotId() == gap.depotId())
-            .findFirst()
-            .orElseThrow()
-            .getLink();
+    GossipSession source = selectSource(gap);
+    Link link = source.getLink();
+    SnapshotCatchUp catchUp = new SnapshotCatchUp(services);
+    if (!coversThisDepot(source)) {
+      if (services.getSiteId() != SiteIdentity.HEADQUARTERS_SITE_ID) {
+        return CompletableFuture.failedFuture(
+            new SynclineException(
+                Text.format(
+                    "%s has the missing entries but not every partition of this depot; headquarters sends them once it is connected and has them",
+                    link.getPeer().name())));
+      }
+      catchUp.acceptFewerPartitions();
+    }
     LOGGER.info("loading a snapshot from {}: this depot is behind its retention", link.getPeer());
     return sealPreparation
         .get()
-        .thenCompose(
-            clockCheck ->
-                new SnapshotCatchUp(services).loadSnapshot(link, TransferProgress.NONE, clockCheck))
+        .thenCompose(clockCheck -> catchUp.loadSnapshot(link, TransferProgress.NONE, clockCheck))
         .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector()))
         .exceptionallyCompose(
             failure ->
                 Futures.unwrapFailure(failure) instanceof TransportException
-                        && mayHaveOtherLink(gap.depotId(), link)
+                        && mayHaveOtherLink(source.getDepotId(), link)
                     ? CompletableFuture.completedFuture(false) // The gap remains, and is retried.
                     : CompletableFuture.failedFuture(failure));
   }

@@ -1,15 +1,21 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.partition.Partitions;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.control.PartitionHolders;
+import io.syncline.sync.control.PartitionIdSet;
+import io.syncline.sync.integrity.RepairedRows;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.OutboundHandshake;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.ClockReading;
 import io.syncline.sync.protocol.wire.CompactVector;
+import io.syncline.sync.protocol.wire.ComparedRows;
 import io.syncline.sync.protocol.wire.ConfirmedClocks;
 import io.syncline.sync.protocol.wire.Hello;
 import io.syncline.sync.protocol.wire.RestampedRanges;
@@ -22,12 +28,14 @@ import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.runtime.InjectedDelays;
 import io.syncline.sync.runtime.Throttle;
 import io.syncline.sync.security.Role;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.wire.ClockSkewException;
 import io.syncline.sync.wire.DuplicateServerException;
 import io.syncline.sync.wire.Link;
 import io.syncline.sync.wire.VectorCodec;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +56,6 @@ final class Gossip implements NeighborDialer.Network {
   private static final Logger LOGGER = LoggerFactory.getLogger(Gossip.class);
   private static final long ANNOUNCEMENT_INTERVAL_MILLIS = 10;
   private static final long SITE_RECORD_INTERVAL_MILLIS = 100;
-  private static final int REQUIRED_COPY_COUNT = 3;
 
   /** How long a starting depot waits for a silent neighbor: with none connected, and with one. */
   private static final int ISOLATED_WAIT_HEARTBEAT_COUNT = 5;
@@ -59,6 +66,7 @@ final class Gossip implements NeighborDialer.Network {
   private final ClockMonitor clockMonitor;
   private final Host host;
   private final List<GossipSession> sessions = new ArrayList<>();
+  private final Map<Integer, List<GossipSession>> sessionsByDepotId = new HashMap<>();
   private final CompletenessTracker completeness = new CompletenessTracker();
   private final FetchScheduler scheduler;
   private final SeedDialer seedDialer;
@@ -74,6 +82,9 @@ final class Gossip implements NeighborDialer.Network {
 
   private Map<Integer, Address> peerAddresses = Map.of();
 
+  /** From the same control records as {@link #peerAddresses}. */
+  private PartitionHolders holders;
+
   /** The depot around the gossip. */
   interface Host {
     /** Takes a link, to tick it and to close it with the depot. */
@@ -84,12 +95,15 @@ final class Gossip implements NeighborDialer.Network {
 
     /** Called when the control records may have changed. */
     void applyControlRecords();
+
+    RepairedRows getRepairedRows();
   }
 
   Gossip(NodeServices services, ClockMonitor clockMonitor, Host host) {
     this.services = services;
     this.clockMonitor = clockMonitor;
     this.host = host;
+    holders = services.getControl().getView().getHolders();
     EventLoop eventLoop = services.getEnvironment().getEventLoop();
     scheduler = new FetchScheduler(services.getLog().getHeads(), sessions);
     instances = new ServerInstances(services);
@@ -128,19 +142,21 @@ final class Gossip implements NeighborDialer.Network {
 
   /** Adopts the depots of the current control records. */
   void updatePeers() {
+    FleetView view = services.getControl().getView();
+    holders = view.getHolders();
     Map<Integer, Address> addresses = new TreeMap<>();
-    for (DepotInfo depot : services.getControl().getView().getDepots()) {
+    for (DepotInfo depot : view.getDepots()) {
       if (depot.address() != null && depot.identity().siteId() != services.getSiteId()) {
         addresses.put(depot.identity().siteId(), depot.address());
       }
     }
     if (!addresses.equals(peerAddresses)) {
       peerAddresses = addresses;
+      int ringCount = services.getSettings().ringCount();
       dialer.setRings(
           GossipRings.listSuccessors(
-              services.getSiteId(),
-              List.copyOf(addresses.keySet()),
-              services.getSettings().ringCount()));
+              services.getSiteId(), List.copyOf(addresses.keySet()), ringCount),
+          GossipRings.listHolderSuccessors(services.getSiteId(), view, ringCount));
       dialer.resetBackoff();
     }
   }
@@ -152,14 +168,23 @@ final class Gossip implements NeighborDialer.Network {
             sessions.isEmpty() ? ISOLATED_WAIT_HEARTBEAT_COUNT : CONNECTED_WAIT_HEARTBEAT_COUNT);
   }
 
-  /** Returns whether the depot has what each neighbor had on connecting, and none is connecting. */
+  /**
+   * Returns whether the depot has what each neighbor had on connecting, site records included, and
+   * none is connecting.
+   */
   boolean isCaughtUp() {
-    return !isConnecting() && sessions.stream().allMatch(GossipSession::isCaughtUp);
+    return !isConnecting()
+        && sessions.stream().allMatch(GossipSession::isCaughtUp)
+        && !lacksSiteRecordLink();
   }
 
   /** Any other depot has headquarters as a peer, even if it does not know its address yet. */
   boolean isOnlyDepot() {
-    return peerAddresses.isEmpty() && services.getSite().getIdentity().role() == Role.HEADQUARTERS;
+    return peerAddresses.isEmpty() && isHeadquarters();
+  }
+
+  private boolean isHeadquarters() {
+    return services.getSite().getIdentity().role() == Role.HEADQUARTERS;
   }
 
   void start() {
@@ -172,13 +197,55 @@ final class Gossip implements NeighborDialer.Network {
   void runHeartbeat() {
     dialer.runHeartbeat();
     scheduler.runHeartbeat();
+    sessions.forEach(session -> session.sendRepairedRows(host.getRepairedRows()));
+    startSiteRecordExchanges();
     if (sessions.isEmpty()) {
       seedDialer.runHeartbeat();
     }
   }
 
+  /** Returns whether any partition of this depot is isolated. */
   boolean isIsolated() {
-    return !isOnlyDepot() && sessions.stream().noneMatch(GossipSession::isCaughtUp);
+    return isIsolated(services.getLogPartitions());
+  }
+
+  boolean isIsolated(PartitionIdSet partitions) {
+    return holders.selectRepresentativeIds(partitions).stream().anyMatch(this::isIsolated);
+  }
+
+  /**
+   * Returns whether the partition has another holder, and this depot has caught up with no
+   * connected one.
+   */
+  boolean isIsolated(int partitionId) {
+    if (partitionId == Partitions.SHARED_ID || !holders.hasRegionalDepot()) {
+      return !isOnlyDepot() && sessions.stream().noneMatch(GossipSession::isCaughtUp);
+    }
+    List<Integer> holderIds = holders.listServedHolderIds(partitionId);
+    return (!isHeadquarters() || holderIds.stream().anyMatch(peerAddresses::containsKey))
+        && holderIds.stream()
+            .flatMap(depotId -> sessionsByDepotId.getOrDefault(depotId, List.of()).stream())
+            .noneMatch(GossipSession::isCaughtUp);
+  }
+
+  /**
+   * With regional depots, only the links of the whole fleet's rings carry site records.
+   * Headquarters would otherwise exchange every site's status with every depot.
+   */
+  private void startSiteRecordExchanges() {
+    Set<Integer> depotIds =
+        holders.hasRegionalDepot() ? dialer.selectFleetNeighborIds() : sessionsByDepotId.keySet();
+    depotIds.stream()
+        .flatMap(depotId -> sessionsByDepotId.getOrDefault(depotId, List.of()).stream())
+        .toList()
+        .forEach(GossipSession::startSiteRecordExchange);
+    if (lacksSiteRecordLink() && !isConnecting()) {
+      sessions.get(0).startSiteRecordExchange();
+    }
+  }
+
+  private boolean lacksSiteRecordLink() {
+    return !sessions.isEmpty() && sessions.stream().noneMatch(GossipSession::exchangesSiteRecords);
   }
 
   int countConnectedDepots() {
@@ -191,9 +258,17 @@ final class Gossip implements NeighborDialer.Network {
         session -> leadsByDepot.put(session.getDepotId(), session.getLink().getPeerLeadMillis()));
     boolean hasFailure =
         dialer.isNeighborMissing()
-            || leadsByDepot.size() < Math.min(peerAddresses.size(), REQUIRED_COPY_COUNT - 1);
+            || leadsByDepot.size()
+                < Math.min(peerAddresses.size(), PartitionHolders.REPLICATION_FACTOR - 1);
     return new ClockMonitor.Neighbors(
         isOnlyDepot(), leadsByDepot, !isConnecting(), hasFailure, peerAddresses.keySet());
+  }
+
+  void receiveRepairedRows(int depotId, ComparedRows rows) {
+    Address address = peerAddresses.get(depotId);
+    if (depotId == SiteIdentity.HEADQUARTERS_SITE_ID && address != null) {
+      host.getRepairedRows().receiveRows(rows, address);
+    }
   }
 
   void updateHostState() {
@@ -215,34 +290,22 @@ final class Gossip implements NeighborDialer.Network {
   }
 
   /**
-   * Returns what at least three depots hold, or all if there are fewer, judging by the neighbors.
+   * Returns what three holders of its partition have, or all if there are fewer, judging by the
+   * neighbors.
    */
   VersionVector computeReplicatedVector() {
-    List<VersionVector> storedOffsets = new ArrayList<>(List.of(services.getLog().getHeads()));
-    listDistinctSessions().forEach(session -> storedOffsets.add(session.getPeerHeads()));
-    int copyCount =
-        Math.min(REQUIRED_COPY_COUNT, isOnlyDepot() ? 1 : Math.max(1, peerAddresses.size()) + 1);
-    if (storedOffsets.size() < copyCount) {
-      return new VersionVector();
-    }
-
-    VersionVector heads = services.getLog().getHeads();
-    VersionVector replicated = heads.createCopy();
-    storedOffsets.stream()
-        .flatMap(vector -> heads.listChanges(vector).stream())
-        .map(StreamHead::streamId)
-        .distinct()
-        .filter(heads::containsKey)
-        .forEach(
-            streamId -> {
-              long[] offsets =
-                  storedOffsets.stream()
-                      .mapToLong(vector -> vector.getOffset(streamId))
-                      .sorted()
-                      .toArray();
-              replicated.setOffset(streamId, offsets[offsets.length - copyCount]);
-            });
-    return replicated;
+    Map<Integer, VersionVector> headsByPeer = new TreeMap<>();
+    sessions.forEach(session -> headsByPeer.put(session.getDepotId(), session.getPeerHeads()));
+    // Any other depot has headquarters as a peer.
+    int minPeerCount = isHeadquarters() ? 0 : 1;
+    return ReplicatedOffsets.applyPerPartition(
+        holders,
+        services.getLog().getHeads(),
+        getPeerIds(),
+        headsByPeer,
+        (heads, offsetsByPeer, peerCount) ->
+            ReplicatedOffsets.computeReplicatedVector(
+                heads, offsetsByPeer.values(), Math.max(minPeerCount, peerCount) + 1));
   }
 
   /** Returns the time before which the log has every entry that any depot accepted, or 0. */
@@ -268,19 +331,23 @@ final class Gossip implements NeighborDialer.Network {
     GossipSession session = new GossipSession(link, services, this, peerVector, isOutbound);
     link.setListener(session);
     sessions.add(session);
+    sessionsByDepotId.computeIfAbsent(session.getDepotId(), id -> new ArrayList<>()).add(session);
 
-    session.announceHeads(VectorCodec.encodeDifference(sentVector, services.getLog().getHeads()));
+    session.announceHeadsSince(sentVector);
     scheduler.scheduleStreams(
-        services.getLog().getHeads().listMissing(peerVector).stream()
+        services.getLog().getHeads().listMissing(session.getPeerHeads()).stream()
             .map(Interval::streamId)
             .toList());
-    session.sendSiteRecords();
+    startSiteRecordExchanges();
     closeDuplicateLink(session.getDepotId());
     host.updateState();
   }
 
   void removeSession(GossipSession session) {
     sessions.remove(session);
+    sessionsByDepotId.computeIfPresent(
+        session.getDepotId(),
+        (id, links) -> links.remove(session) && links.isEmpty() ? null : links);
     scheduler.releaseStreams(session, streamId -> true);
     host.updateState();
   }
@@ -297,17 +364,20 @@ final class Gossip implements NeighborDialer.Network {
   CompletableFuture<Void> mergeSiteRecords(List<SiteRecord> records, int sourceId) {
     for (SiteRecord item : records) {
       CompactVector ownHeads =
-          CompactVector.newBuilder()
-              .setExplicit(item.getOwnHeads())
-              .setCheckpoint(item.getOwnCheckpoint())
-              .build();
+          PartitionCheckpoints.restrictVector(
+              CompactVector.newBuilder()
+                  .setExplicit(item.getOwnHeads())
+                  .setCheckpoint(item.getOwnCheckpoint())
+                  .build(),
+              item.getPartitionCheckpointsList(),
+              services.getLogPartitions());
       if (item.hasStatus()
           && item.getSiteId() == item.getDepotId()
           && VectorCodec.matchesCheckpoint(ownHeads, services.getLog().getHeads())) {
         completeness.recordHeads(
             item.getDepotId(),
             item.getEpochMillis(),
-            VectorCodec.decodeVector(item.getOwnHeads()),
+            VectorCodec.decodeVector(ownHeads.getExplicit()),
             services.getLog().getHeads());
       }
     }
@@ -388,6 +458,9 @@ final class Gossip implements NeighborDialer.Network {
       VersionVector heads = services.getLog().getHeads();
       CompactVector ownHeads = VectorCodec.encodeCompact(heads, siteId);
       item.setOwnHeads(ownHeads.getExplicit()).setOwnCheckpoint(ownHeads.getCheckpoint());
+      if (holders.hasRegionalDepot()) {
+        item.addAllPartitionCheckpoints(PartitionCheckpoints.splitCheckpoint(heads, ownHeads));
+      }
       return publishOwnStatus(item.build());
     }
     return mergeSiteRecords(
@@ -416,7 +489,7 @@ final class Gossip implements NeighborDialer.Network {
 
   @Override
   public boolean isConnected(int depotId) {
-    return sessions.stream().anyMatch(session -> session.getDepotId() == depotId);
+    return sessionsByDepotId.containsKey(depotId);
   }
 
   @Override
@@ -495,13 +568,13 @@ final class Gossip implements NeighborDialer.Network {
 
   /** Reads the heads again, because one may have moved back since it was noted. */
   private void announceHeads() {
-    Vector changedHeads =
-        VectorCodec.encodeHeads(
-            unannouncedStreamIds.stream()
-                .map(services.getLog().getHeads()::getHead)
-                .filter(head -> head.offset() > 0)
-                .toList());
+    List<StreamHead> changedHeads =
+        unannouncedStreamIds.stream()
+            .map(services.getLog().getHeads()::getHead)
+            .filter(head -> head.offset() > 0)
+            .toList();
+    Vector encoded = VectorCodec.encodeHeads(changedHeads);
     unannouncedStreamIds.clear();
-    sessions.forEach(session -> session.announceHeads(changedHeads));
+    sessions.forEach(session -> session.announceHeads(changedHeads, encoded));
   }
 }

@@ -1,8 +1,15 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.partition.Partitions;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.control.PartitionHolders;
+import io.syncline.sync.control.PartitionIdSet;
+import io.syncline.sync.security.SiteIdentity;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -25,6 +32,28 @@ final class GossipRings {
     List<List<Integer>> rings = new ArrayList<>();
     for (int ringIndex = 0; ringIndex < ringCount; ringIndex++) {
       rings.add(sortByDistance(depotId, peerIds, ringIndex));
+    }
+    return rings;
+  }
+
+  /**
+   * Returns the further lists by which the holders of each partition of {@code depotId} stay
+   * connected among themselves, and a regional depot with headquarters. The other depots do not
+   * relay that partition.
+   */
+  static Set<List<Integer>> listHolderSuccessors(int depotId, FleetView view, int ringCount) {
+    PartitionHolders holders = view.getHolders();
+    PartitionIdSet partitions = view.getDepotPartitions(depotId);
+    Set<List<Integer>> rings = new LinkedHashSet<>();
+    for (int partitionId : holders.selectRepresentativeIds(partitions)) {
+      if (partitionId != Partitions.SHARED_ID) {
+        List<Integer> peerIds =
+            holders.listServedHolderIds(partitionId).stream().filter(id -> id != depotId).toList();
+        rings.addAll(listSuccessors(depotId, peerIds, ringCount));
+      }
+    }
+    if (!partitions.isAll() && view.findAddress(SiteIdentity.HEADQUARTERS_SITE_ID) != null) {
+      rings.add(List.of(SiteIdentity.HEADQUARTERS_SITE_ID));
     }
     return rings;
   }

@@ -2,12 +2,16 @@ package io.syncline.sync.depot;
 
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.RangeConflictException;
+import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.PartitionIdSet;
+import io.syncline.sync.integrity.RepairedRows;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.RangeReceiver;
 import io.syncline.sync.protocol.RangeSender;
 import io.syncline.sync.protocol.StoredRange;
 import io.syncline.sync.protocol.wire.ClockContinuity;
+import io.syncline.sync.protocol.wire.ComparedRows;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.SiteRecord;
@@ -26,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An established link to another depot. Both ends behave the same, whichever dialed. */
+/**
+ * An established link to another depot, for the partitions that both hold. Both ends behave the
+ * same, whichever dialed.
+ */
 final class GossipSession implements Link.Listener, FetchScheduler.Source, RangeReceiver.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(GossipSession.class);
 
@@ -34,6 +41,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   private final NodeServices services;
   private final Gossip gossip;
   private final boolean isOutbound;
+  private final PartitionIdSet partitions;
   private final VersionVector peerHeads;
   private final VersionVector peerLogStartOffsets = new VersionVector();
   private final Set<Long> followedStreamIds = new HashSet<>();
@@ -46,10 +54,13 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   private @Nullable VersionVector catchUpTarget;
 
   private int idleHeartbeatCount;
+  private long sentRepairCount;
   private boolean isTrustedTimeAnnounced;
 
   /** The peer's site records hold clock evidence that this depot needs before it seals. */
-  private boolean awaitsSiteRecords = true;
+  private boolean awaitsSiteRecords;
+
+  private boolean exchangesSiteRecords;
 
   GossipSession(
       Link link,
@@ -60,14 +71,15 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
     this.link = link;
     this.services = services;
     this.gossip = gossip;
-    this.peerHeads = peerHeads;
+    partitions = services.getCommonPartitions(link.getPeer());
+    this.peerHeads = partitions.restrictVector(peerHeads);
     this.isOutbound = isOutbound;
-    catchUpTarget = peerHeads.createCopy();
+    catchUpTarget = this.peerHeads.createCopy();
     rangeSender =
         new RangeSender(link, services, streamIds -> streamIds.forEach(followedStreamIds::remove));
     rangeReceiver = new RangeReceiver(link, services, null, this);
     recordSender = new SiteRecordSender(link, services.getLog());
-    headComparison = new HeadComparison(link, services);
+    headComparison = new HeadComparison(link, services, partitions);
   }
 
   Link getLink() {
@@ -76,6 +88,15 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
 
   boolean isOutbound() {
     return isOutbound;
+  }
+
+  PartitionIdSet getPartitions() {
+    return partitions;
+  }
+
+  /** Returns the number of entries that this depot has and the peer lacks. */
+  long countLagEntries() {
+    return peerHeads.countMissing(partitions.restrictVector(services.getLog().getHeads()));
   }
 
   VersionVector getPeerHeads() {
@@ -96,13 +117,60 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
         advances.stream().filter(item -> followedStreamIds.contains(item.streamId())).toList());
   }
 
-  void announceHeads(Vector changedHeads) {
+  /** Takes {@code encoded}, the encoding of all {@code changedHeads}. */
+  void announceHeads(List<StreamHead> changedHeads, Vector encoded) {
+    sendAdvance(
+        partitions.isAll()
+            ? encoded
+            : VectorCodec.encodeHeads(
+                changedHeads.stream()
+                    .filter(head -> partitions.contains(head.partitionId()))
+                    .toList()));
+  }
+
+  void announceHeadsSince(VersionVector sentVector) {
+    sendAdvance(
+        VectorCodec.encodeDifference(
+            sentVector, partitions.restrictVector(services.getLog().getHeads())));
+  }
+
+  private void sendAdvance(Vector changedHeads) {
     if (changedHeads.getOffsetsCount() > 0) {
       link.send(Message.newBuilder().setAdvance(changedHeads));
     }
   }
 
+  /** At headquarters: sends {@code rows} to a regional depot if they have changed. */
+  void sendRepairedRows(RepairedRows rows) {
+    if (!partitions.isAll() && sentRepairCount != rows.getChangeCount()) {
+      sentRepairCount = rows.getChangeCount();
+      ComparedRows encoded = rows.encodeRows(partitions);
+      if (encoded.getRowsCount() > 0) {
+        link.send(Message.newBuilder().setRepairedRows(encoded));
+      }
+    }
+  }
+
+  boolean exchangesSiteRecords() {
+    return exchangesSiteRecords;
+  }
+
+  /**
+   * Starts the initial transfer, which the peer answers with its own. The exchange lasts as long as
+   * the link.
+   */
+  void startSiteRecordExchange() {
+    if (!exchangesSiteRecords) {
+      exchangesSiteRecords = true;
+      awaitsSiteRecords = true;
+      sendSiteRecords();
+    }
+  }
+
   void sendSiteRecords() {
+    if (!exchangesSiteRecords) {
+      return;
+    }
     SiteRecord status = gossip.getUnstoredStatus();
     if (status != null) {
       link.send(Message.newBuilder().setSiteRecords(SiteRecords.newBuilder().addRecords(status)));
@@ -145,22 +213,14 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   public void onMessage(Message message) {
     switch (message.getBodyCase()) {
       case ADVANCE -> {
-        receiveAdvance(VectorCodec.decodeVector(message.getAdvance()));
+        receiveAdvance(partitions.restrictVector(VectorCodec.decodeVector(message.getAdvance())));
         headComparison.compareHashes(message);
       }
       case FETCH -> serveFetch(VectorCodec.decodeFetch(message.getFetch()));
       case RANGE -> receiveRange(message);
       case UNAVAILABLE -> giveUpStreams(VectorCodec.decodeOffsets(message.getUnavailable()));
-      case SITE_RECORDS ->
-          link.processMessage(
-              message,
-              gossip.mergeSiteRecords(message.getSiteRecords().getRecordsList(), getDepotId()),
-              unused -> {
-                if (message.getSiteRecords().getIsInitialTransferEnd()) {
-                  awaitsSiteRecords = false;
-                  gossip.updateHostState();
-                }
-              });
+      case SITE_RECORDS -> receiveSiteRecords(message);
+      case REPAIRED_ROWS -> gossip.receiveRepairedRows(getDepotId(), message.getRepairedRows());
       case CLOCK_CONTINUITY -> gossip.recordNeighborClock(link, message.getClockContinuity());
       case REFUSAL -> throw Handshakes.toFailure(message.getRefusal());
       default -> throw ProtocolException.forUnexpectedMessage(message);
@@ -196,6 +256,19 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
     gossip.removeSession(this);
   }
 
+  private void receiveSiteRecords(Message message) {
+    startSiteRecordExchange();
+    link.processMessage(
+        message,
+        gossip.mergeSiteRecords(message.getSiteRecords().getRecordsList(), getDepotId()),
+        unused -> {
+          if (message.getSiteRecords().getIsInitialTransferEnd()) {
+            awaitsSiteRecords = false;
+            gossip.updateHostState();
+          }
+        });
+  }
+
   private void receiveAdvance(VersionVector changedHeads) {
     peerHeads.advanceTo(changedHeads);
     peerHeads.createCheckpointsIfDue();
@@ -205,8 +278,8 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
   private void serveFetch(List<Interval> requests) {
     List<Interval> intervals = new ArrayList<>();
     for (Interval request : requests) {
-      long headOffset = services.getLog().getHeads().getOffset(request.streamId());
-      if (headOffset == 0) {
+      StreamHead head = services.getLog().getHeads().getHead(request.streamId());
+      if (head.offset() == 0 || !partitions.contains(head.partitionId())) {
         throw new ProtocolException("a fetch names a stream that was not announced");
       }
       if (request.endOffset() == Long.MAX_VALUE) {
@@ -216,7 +289,7 @@ final class GossipSession implements Link.Listener, FetchScheduler.Source, Range
           new Interval(
               request.streamId(),
               request.startOffset(),
-              Math.min(headOffset, request.endOffset())));
+              Math.min(head.offset(), request.endOffset())));
     }
     rangeSender.sendIntervals(intervals);
   }

@@ -5,6 +5,7 @@ import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamIds;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.PartitionIdSet;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.protocol.wire.Vector;
@@ -24,13 +25,15 @@ import java.util.stream.IntStream;
 final class HeadComparison {
   private final Link link;
   private final NodeServices services;
+  private final PartitionIdSet partitions;
   private final VersionVector sentHeads = new VersionVector();
   private VersionVector previousHeads;
 
-  HeadComparison(Link link, NodeServices services) {
+  HeadComparison(Link link, NodeServices services, PartitionIdSet partitions) {
+    this.partitions = partitions;
     this.link = link;
     this.services = services;
-    previousHeads = services.getLog().getHeads().createCopy();
+    previousHeads = partitions.restrictVector(services.getLog().getHeads()).createCopy();
   }
 
   /**
@@ -38,7 +41,7 @@ final class HeadComparison {
    * call.
    */
   void sendHashes(VersionVector peerHeads) {
-    VersionVector heads = services.getLog().getHeads();
+    VersionVector heads = partitions.restrictVector(services.getLog().getHeads());
     List<StreamHead> idleHeads =
         heads.listHeadsAhead(sentHeads).stream()
             .filter(

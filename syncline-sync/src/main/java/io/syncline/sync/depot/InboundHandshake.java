@@ -214,43 +214,71 @@ final class InboundHandshake implements Link.Listener {
   private void startSession(Hello hello) {
     isWaiting = false;
     heartbeatCount = 0;
-    if (!isGossip(hello) && (depot.getReadiness().getUnavailableReason() != null || isFull())) {
-      refuseDevice();
+    if (isGossip(hello)) {
+      VersionVector heads =
+          services
+              .getCommonPartitions(link.getPeer())
+              .restrictVector(services.getLog().getHeads())
+              .createCopy();
+      expandPeerVector(hello, heads).ifPresent(peerVector -> startGossip(hello, heads, peerVector));
       return;
     }
     ServedPartitions partitions = new ServedPartitions(services, link.getPeer(), hello);
+    if (depot.getReadiness().getUnavailableReason() != null || isFull()) {
+      refuseDevice();
+      return;
+    }
     VersionVector heads = partitions.restrictVector(services.getLog().getHeads());
+    expandPeerVector(hello, heads)
+        .ifPresent(peerVector -> startClientSession(hello, partitions, heads, peerVector));
+  }
+
+  /** Asks for the full vector if the result is empty. */
+  private Optional<VersionVector> expandPeerVector(Hello hello, VersionVector heads) {
     Optional<VersionVector> peerVector = VectorCodec.expandCompact(hello.getVector(), heads);
     if (peerVector.isEmpty()) {
       link.send(
           Message.newBuilder()
               .setRefusal(Refusal.newBuilder().setReason(Refusal.Reason.FULL_VECTOR_NEEDED)));
-      return;
     }
+    return peerVector;
+  }
+
+  private Welcome.Builder createWelcome(
+      Hello hello, VersionVector heads, VersionVector peerVector) {
+    return Welcome.newBuilder()
+        .setEpochMillis(selectClock(hello).getEpochMillis())
+        .setClockContinuity(depot.getClockMonitor().getContinuity())
+        .setClockReading(ClockComparison.encodeReading(services.getClock()))
+        .setIsClockVerified(depot.getClockMonitor().isVerified())
+        .setVectorDifference(VectorCodec.encodeDifference(peerVector, heads));
+  }
+
+  private void startGossip(Hello hello, VersionVector heads, VersionVector peerVector) {
+    Welcome.Builder welcome =
+        createWelcome(hello, heads, peerVector).setIsIsolated(depot.getGossip().isIsolated());
+    ServerInstances instances = depot.getGossip().getInstances();
+    instances.recordLink(link, hello.getInstanceId());
+    welcome.setInstanceId(instances.getInstanceId());
+    link.send(Message.newBuilder().setWelcome(welcome));
+    recordConfirmingPeer(hello);
+    depot.getGossip().addSession(link, heads, peerVector, false);
+  }
+
+  private void startClientSession(
+      Hello hello, ServedPartitions partitions, VersionVector heads, VersionVector peerVector) {
     if (!partitions.isAll()) {
-      partitions.addRemovedStreams(peerVector.get());
+      partitions.addRemovedStreams(peerVector);
     }
     Welcome.Builder welcome =
-        Welcome.newBuilder()
-            .setEpochMillis(selectClock(hello).getEpochMillis())
-            .setClockContinuity(depot.getClockMonitor().getContinuity())
-            .setClockReading(ClockComparison.encodeReading(services.getClock()))
-            .setIsClockVerified(depot.getClockMonitor().isVerified())
-            .setIsIsolated(depot.getGossip().isIsolated())
-            .setVectorDifference(VectorCodec.encodeDifference(peerVector.get(), heads));
-    if (isGossip(hello)) {
-      ServerInstances instances = depot.getGossip().getInstances();
-      instances.recordLink(link, hello.getInstanceId());
-      welcome.setInstanceId(instances.getInstanceId());
+        createWelcome(hello, heads, peerVector)
+            .setIsIsolated(partitions.isIsolated(depot.getGossip()));
+    if (isComparison(hello)) {
       link.send(Message.newBuilder().setWelcome(welcome));
-      recordConfirmingPeer(hello);
-      depot.getGossip().addSession(link, heads, peerVector.get(), false);
-    } else if (isComparison(hello)) {
-      link.send(Message.newBuilder().setWelcome(welcome));
-      depot.getComparisons().getServer().addSession(link, peerVector.get());
+      depot.getComparisons().getServer().addSession(link, peerVector);
     } else {
       new ServerSession(depot, services, link, partitions)
-          .start(hello, welcome, partitions.restrictPeerVector(peerVector.get()));
+          .start(hello, welcome, partitions.restrictPeerVector(peerVector));
     }
   }
 

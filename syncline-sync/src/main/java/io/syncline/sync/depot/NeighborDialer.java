@@ -1,12 +1,15 @@
 package io.syncline.sync.depot;
 
 import io.syncline.sync.runtime.Backoff;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps one link on each gossip ring. It passes over successors that fail or are slow, keeps trying
@@ -22,6 +25,10 @@ final class NeighborDialer {
   private final RandomGenerator random;
   private final Map<Integer, Attempts> attemptsByDepot = new HashMap<>();
   private List<List<Integer>> rings = List.of();
+
+  /** {@link #rings}, followed by the rings among the holders of each partition. */
+  private List<List<Integer>> allRings = List.of();
+
   private long heartbeatCount;
 
   /** The links that the dialer manages. */
@@ -41,7 +48,28 @@ final class NeighborDialer {
   }
 
   void setRings(List<List<Integer>> newRings) {
-    rings = newRings;
+    setRings(newRings, List.of());
+  }
+
+  void setRings(List<List<Integer>> fleetRings, Collection<List<Integer>> holderRings) {
+    rings = fleetRings;
+    allRings = Stream.concat(fleetRings.stream(), holderRings.stream()).distinct().toList();
+  }
+
+  /**
+   * Returns the connected successor on each ring of the whole fleet, unless a nearer one is still
+   * being tried.
+   */
+  Set<Integer> selectFleetNeighborIds() {
+    return rings.stream()
+        .flatMap(successors -> successors.stream().dropWhile(this::isPassedOver).limit(1))
+        .filter(network::isConnected)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isPassedOver(int depotId) {
+    Attempts attempts = attemptsByDepot.get(depotId);
+    return !network.isConnected(depotId) && attempts != null && !isRecent(attempts, 1);
   }
 
   void runHeartbeat() {
@@ -82,7 +110,7 @@ final class NeighborDialer {
         .anyMatch(attempts -> isRecent(attempts, maxHeartbeatCount));
   }
 
-  /** Returns whether the nearest successor on some ring is not connected. */
+  /** Returns whether the nearest successor on some ring of the whole fleet is not connected. */
   boolean isNeighborMissing() {
     return rings.stream()
         .anyMatch(successors -> !successors.isEmpty() && !network.isConnected(successors.get(0)));
@@ -90,7 +118,7 @@ final class NeighborDialer {
 
   /** Returns the failing successors that the rings pass over. */
   List<Integer> listUnreachableDepotIds() {
-    return rings.stream()
+    return allRings.stream()
         .flatMap(
             successors -> successors.stream().takeWhile(depotId -> !network.isConnected(depotId)))
         .distinct()
@@ -101,7 +129,7 @@ final class NeighborDialer {
 
   void dialNeighbors() {
     Set<Integer> neighborIds = new HashSet<>();
-    for (List<Integer> successors : rings) {
+    for (List<Integer> successors : allRings) {
       for (int index = 0; index < successors.size(); index++) {
         int depotId = successors.get(index);
         if (network.isConnected(depotId)) {

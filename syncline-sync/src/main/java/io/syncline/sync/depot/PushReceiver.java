@@ -17,6 +17,7 @@ import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Receipt;
 import io.syncline.sync.protocol.wire.Rejection;
 import io.syncline.sync.wire.ClockSkewException;
+import io.syncline.sync.wire.ForeignPartitionException;
 import io.syncline.sync.wire.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
@@ -212,6 +213,8 @@ final class PushReceiver {
       }
     } catch (ClockSkewException e) {
       rejection = describeRejection(e).setLeadMillis(e.getOffsetMillis()).build();
+    } catch (ForeignPartitionException e) {
+      rejection = describeRejection(e).setIsForeignPartition(true).build();
     } catch (MalformedDataException e) {
       rejection = describeRejection(e).build();
     }

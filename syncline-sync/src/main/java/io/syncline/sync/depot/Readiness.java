@@ -84,7 +84,7 @@ final class Readiness {
   boolean isCatchingUp() {
     return !isCaughtUp
         || services.getControl().mayLackRevocations()
-        || (!gossip.isIsolated() && gapRecovery.isLogBehindReplica());
+        || gapRecovery.awaitsNeighbors();
   }
 
   /** Completes {@code waiter} with whether the depot serves, once that is decided. */

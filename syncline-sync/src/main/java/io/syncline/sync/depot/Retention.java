@@ -2,6 +2,7 @@ package io.syncline.sync.depot;
 
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.FleetView;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.Pruner;
 import io.syncline.sync.protocol.wire.CompactVector;
@@ -119,15 +120,28 @@ final class Retention {
     }
     Map<Integer, SiteRecord> storedOffsets =
         FleetStatus.readRecords(log, SiteRecord.BodyCase.STORED_OFFSETS);
+    FleetView view = services.getControl().getView();
     Map<Integer, VersionVector> offsetsByPeer = new TreeMap<>();
     for (int peerId : peerIds) {
+      SiteRecord item = storedOffsets.getOrDefault(peerId, SiteRecord.getDefaultInstance());
       CompactVector held =
-          StoredOffsets.readVerifiedVector(
-              storedOffsets.getOrDefault(peerId, SiteRecord.getDefaultInstance()),
-              services.getControl().getView());
-      offsetsByPeer.put(peerId, VectorCodec.expandLowerBound(held, heads));
+          PartitionCheckpoints.restrictVector(
+              StoredOffsets.readVerifiedVector(item, view),
+              item.getPartitionCheckpointsList(),
+              services.getLogPartitions());
+      offsetsByPeer.put(
+          peerId,
+          VectorCodec.expandLowerBound(
+              held, view.getDepotPartitions(peerId).restrictVector(heads)));
     }
-    VersionVector limit = ReplicatedOffsets.computeTruncationLimit(heads, offsetsByPeer);
+    VersionVector limit =
+        ReplicatedOffsets.applyPerPartition(
+            view.getHolders(),
+            heads,
+            peerIds,
+            offsetsByPeer,
+            (ownHeads, offsets, peerCount) ->
+                ReplicatedOffsets.computeTruncationLimit(ownHeads, offsets));
     return new Diagnostics(
         isPublishing,
         truncates ? limit : new VersionVector(),
@@ -150,10 +164,14 @@ final class Retention {
         || !hasPeriodPassed(publishMillis)) {
       return CompletableFuture.completedFuture(null);
     }
+    SiteRecord.Builder item =
+        SiteRecord.newBuilder().setStoredOffsets(VectorCodec.encodeCompact(heads));
+    if (services.getControl().getView().getHolders().hasRegionalDepot()) {
+      item.addAllPartitionCheckpoints(
+          PartitionCheckpoints.splitCheckpoint(heads, item.getStoredOffsets()));
+    }
     return gossip
-        .publishSiteRecord(
-            services.getSiteId(),
-            SiteRecord.newBuilder().setStoredOffsets(VectorCodec.encodeCompact(heads)))
+        .publishSiteRecord(services.getSiteId(), item)
         .thenRun(
             () -> {
               publishedHeads = heads;

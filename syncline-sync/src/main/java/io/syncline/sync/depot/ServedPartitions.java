@@ -3,6 +3,7 @@ package io.syncline.sync.depot;
 import io.syncline.core.partition.Subscription;
 import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.PartitionIdSet;
 import io.syncline.sync.control.PartitionRecords;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.wire.CompactVector;
@@ -22,14 +23,24 @@ final class ServedPartitions {
   private final Subscription signed;
   private final Subscription served;
   private final Set<Long> receiptStreamIds;
+
+  /** The partitions of which the session says what this depot has or lacks. */
+  private final PartitionIdSet reportedPartitions;
+
   private boolean isOutdated;
 
+  /** Fails unless this depot holds every partition that {@code peer} may receive. */
   ServedPartitions(NodeServices services, SiteIdentity peer, Hello hello) {
     this.services = services;
     this.peer = peer;
-    signed = services.getSubscription(peer);
-    served =
-        signed.intersectWith(PartitionRecords.decodeSubscription(hello.getPartitionNamesList()));
+    signed = services.requireServedPartitions(peer);
+    Subscription peerHeld = PartitionRecords.decodeSubscription(hello.getPartitionNamesList());
+    served = signed.intersectWith(peerHeld);
+    // Only the Hello of a round names the partitions of the peer's replica.
+    boolean isRound = hello.getMode() == Hello.Mode.ROUND || hello.getMode() == Hello.Mode.WATCH;
+    reportedPartitions =
+        PartitionIdSet.of(isRound ? signed.unionWith(peerHeld) : signed)
+            .intersectWith(services.getLogPartitions());
     receiptStreamIds = new TreeSet<>(hello.getReceiptStreamIdsList());
   }
 
@@ -51,10 +62,15 @@ final class ServedPartitions {
     return served.isAll();
   }
 
+  boolean isIsolated(Gossip gossip) {
+    return gossip.isIsolated(reportedPartitions);
+  }
+
   /** Returns whether headquarters has changed the peer's subscription since the handshake. */
   boolean isOutdated() {
     // It stays set if the change is undone, because the session has omitted entries meanwhile.
-    isOutdated |= !signed.equals(services.getSubscription(peer));
+    isOutdated |=
+        !signed.equals(services.getSite().getControlStore().getView().getSubscription(peer));
     return isOutdated;
   }
 
@@ -64,10 +80,13 @@ final class ServedPartitions {
 
   /**
    * Also keeps the partitions that the peer has yet to remove, because it can have the only copy of
-   * their entries.
+   * their entries, unless this depot does not hold them.
    */
   VersionVector restrictPeerVector(VersionVector peerVector) {
-    return peerVector.restrictTo(services.getControl().getView().getWritablePartitions(peer));
+    return services
+        .getLogPartitions()
+        .restrictVector(
+            peerVector.restrictTo(services.getControl().getView().getWritablePartitions(peer)));
   }
 
   /** A stream that the log's heads lack has no known partition, and is not served. */

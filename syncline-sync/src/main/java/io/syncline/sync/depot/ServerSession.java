@@ -99,7 +99,7 @@ final class ServerSession implements Link.Listener {
     if (hello.getMode() == Hello.Mode.DIGEST) {
       link.send(Message.newBuilder().setWelcome(welcome));
       link.continueWith(
-          depot.computeDigest(services.getSubscription(link.getPeer())),
+          depot.computeDigest(services.requireServedPartitions(link.getPeer())),
           digest -> link.send(Message.newBuilder().setDigest(digest)));
       return;
     }
@@ -267,7 +267,7 @@ final class ServerSession implements Link.Listener {
       link.close(); // The level has risen, and the device's next session only pushes.
       return;
     }
-    if (isWatching && isIsolationReported != depot.getGossip().isIsolated()) {
+    if (isWatching && isIsolationReported != partitions.isIsolated(depot.getGossip())) {
       isIsolationReported = !isIsolationReported;
       link.send(Message.newBuilder().setIsIsolated(isIsolationReported));
     } else if (acceptsPushes && link.isReceivingFrame()) {

@@ -13,9 +13,11 @@ import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.MigrationBases;
 import io.syncline.sync.snapshot.SnapshotProto.Erasure;
+import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import io.syncline.sync.snapshot.SnapshotSource;
 import io.syncline.sync.snapshot.SnapshotSource.Variant;
 import io.syncline.sync.wire.ClockStepDetector;
@@ -56,8 +58,12 @@ final class SnapshotBuilder implements SnapshotSource {
 
   @Override
   public CompletableFuture<Variant> selectVariant(
-      SiteIdentity site, int maxSchemaVersion, Erasure erasure) {
-    Subscription subscription = services.getSubscription(site);
+      SiteIdentity site, ManifestRequest request, Erasure erasure) {
+    Subscription subscription =
+        request.getAcceptsFewerPartitions() && site.role() == Role.HEADQUARTERS
+            ? services.getSite().getSubscription()
+            : services.requireServedPartitions(site);
+    int maxSchemaVersion = request.getMaxSchemaVersion();
     int appliedVersion = services.getApplier().getSchemaVersion();
     int pinnedVersion = maxSchemaVersion < appliedVersion ? Math.max(0, maxSchemaVersion) : 0;
     if (pinnedVersion == 0 && erasure.getSchemaVersion() <= 0) {

@@ -1,5 +1,6 @@
 package io.syncline.sync.depot;
 
+import io.syncline.core.partition.Partitions;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.sync.control.DepotInfo;
 import io.syncline.sync.protocol.NodeServices;
@@ -82,7 +83,9 @@ final class StatsCollector {
     Gossip gossip = depot.getGossip();
     return new DepotStats(
         depot.getReadiness().getUnavailableReason(),
-        gossip.isIsolated(),
+        services.getLogPartitions().isAll()
+            ? gossip.isIsolated(Partitions.SHARED_ID)
+            : gossip.isIsolated(),
         depot.getProblem(),
         depot.getDevices().size(),
         gossip.countConnectedDepots(),
@@ -116,8 +119,7 @@ final class StatsCollector {
   private List<DepotStats.Peer> listPeers(Gossip gossip) {
     Map<Integer, Long> lags = new HashMap<>();
     for (GossipSession session : gossip.getSessions()) {
-      lags.put(
-          session.getDepotId(), session.getPeerHeads().countMissing(services.getLog().getHeads()));
+      lags.put(session.getDepotId(), session.countLagEntries());
       lastContactMillis.put(session.getDepotId(), services.getClock().getEpochMillis());
     }
     List<DepotStats.Peer> peers = new ArrayList<>();

@@ -23,6 +23,7 @@ import io.syncline.sync.control.ControlStore;
 import io.syncline.sync.control.CredentialsFile;
 import io.syncline.sync.control.FleetView;
 import io.syncline.sync.control.Incarnation;
+import io.syncline.sync.control.PartitionIdSet;
 import io.syncline.sync.control.RecordTable;
 import io.syncline.sync.control.SkippedPredecessor;
 import io.syncline.sync.runtime.Address;
@@ -69,7 +70,8 @@ public final class Authority {
     long nowMillis = clock.getEpochMillis();
     Credentials credentials =
         new CertificateAuthority(signer).issueCredentials(identity, nowMillis, random);
-    ControlRecord record = signCertificate(credentials.certificate(), nowMillis, signer);
+    ControlRecord record =
+        signCertificate(credentials.certificate(), PartitionIdSet.ALL, nowMillis, signer);
     return new CredentialsFile(
         credentials, record.signed().toByteString(), List.of(), List.of(), signer);
   }
@@ -187,7 +189,9 @@ public final class Authority {
           for (SiteCertificate due : dueCertificates) {
             SiteCertificate renewed =
                 new CertificateAuthority(signer).renewCertificate(due, nowMillis);
-            store.appendOwnRecord(signCertificate(renewed, nowMillis, signer));
+            store.appendOwnRecord(
+                signCertificate(
+                    renewed, view.getDepotPartitions(due.identity().siteId()), nowMillis, signer));
           }
           return dueCertificates.size();
         });
@@ -204,6 +208,9 @@ public final class Authority {
     Set<String> names = new HashSet<>();
     for (EnrollmentRequest request : requests) {
       PartitionChecks.checkSubscription(request.subscription(), view);
+      if (request.isRegionalDepot()) {
+        PartitionChecks.checkRegionalLevel(request.name(), view);
+      }
       if (!names.add(request.name())) {
         throw new SynclineException("the site name '" + request.name() + "' is listed twice");
       }
@@ -238,13 +245,17 @@ public final class Authority {
             siteId = freeIds.nextSetBit(siteId + 1);
             SiteIdentity identity = new SiteIdentity(siteId, request.name(), request.role());
             List<ByteString> records = new ArrayList<>(revocations);
-            if (view.isPartitioned() && !request.role().isDepot()) {
+            if (view.isPartitioned() && (!request.role().isDepot() || request.isRegionalDepot())) {
               records.add(
                   storeSubscription(siteId, request.subscription(), getIssueMillis())
                       .signed()
                       .toByteString());
             }
-            files.add(enrollSite(view, identity, records, depotAddresses));
+            PartitionIdSet depotPartitions =
+                request.isRegionalDepot()
+                    ? PartitionIdSet.of(request.subscription())
+                    : PartitionIdSet.ALL;
+            files.add(enrollSite(view, identity, depotPartitions, records, depotAddresses));
           }
           new RollbackGuard(store, clock, random)
               .recordEnrollments(files.stream().map(file -> file.getIdentity().siteId()).toList());
@@ -431,13 +442,15 @@ public final class Authority {
   private CredentialsFile enrollSite(
       FleetView view,
       SiteIdentity identity,
+      PartitionIdSet depotPartitions,
       List<ByteString> initialRecords,
       List<Address> depotAddresses) {
     long nowMillis = getIssueMillis();
     long startMillis = view.findRequiredStartMillis(identity.name()).orElse(nowMillis);
     Credentials credentials =
         new CertificateAuthority(signer).issueCredentials(identity, startMillis, nowMillis, random);
-    ControlRecord record = signCertificate(credentials.certificate(), nowMillis, signer);
+    ControlRecord record =
+        signCertificate(credentials.certificate(), depotPartitions, nowMillis, signer);
     store.appendOwnRecord(record);
     return new CredentialsFile(
         credentials, record.signed().toByteString(), initialRecords, depotAddresses, null);
@@ -453,8 +466,12 @@ public final class Authority {
   }
 
   private static ControlRecord signCertificate(
-      SiteCertificate certificate, long nowMillis, Signer signer) {
+      SiteCertificate certificate, PartitionIdSet depotPartitions, long nowMillis, Signer signer) {
     return ControlRecord.signRecord(
-        RecordBody.newBuilder().setCertificate(certificate.toProto()), nowMillis, signer);
+        RecordBody.newBuilder()
+            .setCertificate(certificate.toProto())
+            .addAllDepotPartitionIds(depotPartitions.ids()),
+        nowMillis,
+        signer);
   }
 }

@@ -9,9 +9,7 @@ import io.syncline.sync.security.SiteIdentity;
 public record EnrollmentRequest(String name, Role role, Subscription subscription) {
   public EnrollmentRequest {
     SiteIdentity.checkName(name);
-    if (!subscription.isAll()) {
-      PartitionChecks.checkRole(name, role);
-    }
+
     if (role == Role.HEADQUARTERS) {
       throw new SynclineException(
           "cannot enroll '" + name + "' as headquarters; the role must be device or depot");
@@ -21,5 +19,9 @@ public record EnrollmentRequest(String name, Role role, Subscription subscriptio
   /** Requests a site that holds all partitions. */
   public EnrollmentRequest(String name, Role role) {
     this(name, role, Subscription.ALL);
+  }
+
+  public boolean isRegionalDepot() {
+    return role.isDepot() && !subscription.isAll();
   }
 }

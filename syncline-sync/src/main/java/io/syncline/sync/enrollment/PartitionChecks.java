@@ -3,6 +3,7 @@ package io.syncline.sync.enrollment;
 import io.syncline.core.SynclineException;
 import io.syncline.core.partition.Partitions;
 import io.syncline.core.partition.Subscription;
+import io.syncline.core.util.FeatureLevel;
 import io.syncline.core.util.Text;
 import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.sync.control.FleetView;
@@ -26,8 +27,18 @@ public final class PartitionChecks {
     if (role.isDepot()) {
       throw new SynclineException(
           Text.format(
-              "'%s' cannot have a subscription: only a device can, and depots hold all partitions",
+              "cannot change the partitions of '%s': only a device can change its subscription, and a depot keeps that of its enrollment",
               siteName));
+    }
+  }
+
+  /** An earlier release would take a regional depot for a full copy. */
+  static void checkRegionalLevel(String depotName, FleetView view) {
+    if (view.getFeatureLevel() != FeatureLevel.HIGHEST) {
+      throw new SynclineException(
+          Text.format(
+              "cannot enroll the depot '%s' with partitions: that needs feature level %d, and the fleet has %d; upgrade every site, or run 'syncline raise-level'",
+              depotName, FeatureLevel.HIGHEST.getNumber(), view.getFeatureLevel().getNumber()));
     }
   }
 

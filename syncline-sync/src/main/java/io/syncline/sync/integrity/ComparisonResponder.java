@@ -3,6 +3,7 @@ package io.syncline.sync.integrity;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.Envelope;
 import io.syncline.core.codec.Hash;
+import io.syncline.core.partition.Partitions;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.RowState;
 import io.syncline.storage.Replica;
@@ -19,6 +20,7 @@ import io.syncline.storage.log.BatchCursor;
 import io.syncline.storage.log.Interval;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.PartitionHolders;
 import io.syncline.sync.protocol.wire.ComparedPart;
 import io.syncline.sync.protocol.wire.ComparedRow;
 import io.syncline.sync.protocol.wire.ComparisonReply;
@@ -42,7 +44,9 @@ final class ComparisonResponder {
   /** How much of the newest log is searched for the writes of differing rows. */
   private static final long MAX_SEARCHED_LOG_BYTES = 64 << 20;
 
-  /** From this many depots on, the depots alone form a majority and devices do not vote. */
+  /**
+   * From this many holders of a row on, the depots alone form a majority and devices do not vote.
+   */
   private static final int MIN_MAJORITY_DEPOT_COUNT = 3;
 
   private final Replica replica;
@@ -50,7 +54,8 @@ final class ComparisonResponder {
   private final RowVotes votes;
   private final SiteIdentity peer;
   private final Subscription subscription;
-  private final int depotCount;
+  private final PartitionHolders holders;
+  private final Map<Integer, Integer> holderCountsByPartitionId = new HashMap<>();
   private final ComparisonRequest request;
   private final VersionVector peerApplied;
   private final ComparisonReply.Builder reply = ComparisonReply.newBuilder();
@@ -75,14 +80,14 @@ final class ComparisonResponder {
       RowVotes votes,
       SiteIdentity peer,
       Subscription subscription,
-      int depotCount,
+      PartitionHolders holders,
       VersionedRequest request) {
     this.subscription = subscription;
     this.replica = replica;
     this.log = log;
     this.votes = votes;
     this.peer = peer;
-    this.depotCount = depotCount;
+    this.holders = holders;
     this.request = request.message();
     peerApplied = request.applied();
   }
@@ -133,12 +138,10 @@ final class ComparisonResponder {
         .setSubscription(subscription)
         .scanRange(replica.getSchema().getCatalog(), start, end, Long.MAX_VALUE);
     Arrays.stream(sums).forEach(reply::addBucketSums);
-    if (canPeerVote()) {
-      votes
-          .streamOpenRows(peer)
-          .filter(this::isSubscribed)
-          .forEach(row -> listRow(ComparisonMessages.encodeReference(row), reply::addDisputedRows));
-    }
+    votes
+        .streamOpenRows(peer)
+        .filter(row -> isSubscribed(row) && canPeerVote(row))
+        .forEach(row -> listRow(ComparisonMessages.encodeReference(row), reply::addDisputedRows));
   }
 
   private void answerRows(List<ComparedRow> rows) {
@@ -171,7 +174,7 @@ final class ComparisonResponder {
     loggedWrites.cells().stream()
         .filter(version::isShown)
         .forEach(cell -> answer.addLoggedColumnIds(cell.columnId()));
-    if (canPeerVote()) {
+    if (canPeerVote(row)) {
       votes.recordVote(row, answer.getContentHash(), peer, peerRow.getContentHash());
     }
     if (answer.getContentHash() == peerRow.getContentHash()) {
@@ -225,7 +228,7 @@ final class ComparisonResponder {
     boolean hasPeerMajority = hasEqualValues && peerVoters.size() > voteCount;
     boolean isOutvoted = hasPeerMajority && RowVotes.includesHeadquarters(peerVoters);
     boolean isPeerTrusted =
-        peer.role().isDepot() || isOutvoted || (hasPeerMajority && depotCount == 1);
+        peer.role().isDepot() || isOutvoted || (hasPeerMajority && countHolders(row) == 1);
     if (peerContents.resultsFrom(contents, loggedWrites)
         || (isPeerTrusted && peerContents.shouldReplace(contents, isOutvoted))) {
       repairs.add(
@@ -337,8 +340,14 @@ final class ComparisonResponder {
             replica.getSchema().getCatalog().getTable(row.tableId()), row.key());
   }
 
-  private boolean canPeerVote() {
-    return peer.role().isDepot() || depotCount < MIN_MAJORITY_DEPOT_COUNT;
+  private boolean canPeerVote(RowReference row) {
+    return peer.role().isDepot() || countHolders(row) < MIN_MAJORITY_DEPOT_COUNT;
+  }
+
+  private int countHolders(RowReference row) {
+    return holderCountsByPartitionId.computeIfAbsent(
+        Partitions.computeId(replica.getSchema().getCatalog().getTable(row.tableId()), row.key()),
+        partitionId -> holders.listServedHolderIds(partitionId).size());
   }
 
   private boolean isListFull() {

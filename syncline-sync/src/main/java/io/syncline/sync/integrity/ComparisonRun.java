@@ -259,7 +259,7 @@ final class ComparisonRun {
       return CompletableFuture.completedFuture(null);
     }
     List<DepotInfo> otherDepots =
-        services.getControl().getView().getDepots().stream()
+        services.getControl().getView().listCoveringDepots().stream()
             .filter(depot -> depot.identity().siteId() != services.getSiteId())
             .toList();
     return new RowReconciler(reader, writer, this::getConnection, otherDepots, resolution)

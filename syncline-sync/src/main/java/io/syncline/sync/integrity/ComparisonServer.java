@@ -5,6 +5,7 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.collection.HistoryQuery;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.PartitionHolders;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.protocol.StorageWorker;
 import io.syncline.sync.protocol.wire.Arrival;
@@ -226,7 +227,7 @@ public final class ComparisonServer {
         replica ->
             HistoryQuery.answerQuery(
                 request.getHistoryQuery().toByteArray(),
-                services.getSubscription(link.getPeer()),
+                services.requireServedPartitions(link.getPeer()),
                 replica.getDatabase(),
                 replica.getSchema(),
                 replica.getOutbox());
@@ -257,7 +258,7 @@ public final class ComparisonServer {
                             services.getSite(),
                             replica,
                             siteId,
-                            services.getSubscription(link.getPeer()),
+                            services.requireServedPartitions(link.getPeer()),
                             request));
 
     searchingLinks.add(link);
@@ -292,11 +293,7 @@ public final class ComparisonServer {
           ComparisonReply.newBuilder().setPostponement("the depot is busy").build());
     }
     queuedRequestCount++;
-    int depotCount =
-        (int)
-            services.getControl().getView().getDepots().stream()
-                .filter(depot -> depot.address() != null)
-                .count();
+    PartitionHolders holders = services.getControl().getView().getHolders();
     return worker
         .submit(
             readers ->
@@ -305,8 +302,8 @@ public final class ComparisonServer {
                         readers.log(),
                         votes,
                         peer,
-                        services.getSubscription(peer),
-                        depotCount,
+                        services.requireServedPartitions(peer),
+                        holders,
                         request)
                     .answerRequest())
         .thenCompose(

@@ -197,6 +197,10 @@ public final class ContentComparer {
         .whenComplete((unused, failure) -> schedule.release());
   }
 
+  public RepairedRows getRepairedRows() {
+    return repairedRows;
+  }
+
   RepairWriter getWriter() {
     return writer;
   }
@@ -262,23 +266,30 @@ public final class ContentComparer {
 
   /** Reads the listed repairs, because {@code compare} makes some in another process. */
   private CompletableFuture<Void> updateRepairedRows() {
-    if (requiredDepots.isEmpty() || services.getSite().getIdentity().role() != Role.HEADQUARTERS) {
+    FleetView view = services.getControl().getView();
+    if ((requiredDepots.isEmpty() && !view.getHolders().hasRegionalDepot())
+        || services.getSite().getIdentity().role() != Role.HEADQUARTERS) {
       return CompletableFuture.completedFuture(null);
     }
     long sinceMillis = services.getClock().getEpochMillis() - ComparisonSchedule.PASS_MILLIS;
-    FleetView view = services.getControl().getView();
     List<Address> depots =
-        view.listServedDepotIds().stream()
-            .flatMap(siteId -> Stream.ofNullable(view.findAddress(siteId)))
+        view.listCoveringDepots().stream()
+            .filter(depot -> depot.identity().role() == Role.DEPOT)
+            .flatMap(depot -> Stream.ofNullable(depot.address()))
             .toList();
     return services
         .getReplica()
         .submit(
             replica ->
-                new Differences(replica.getDatabase())
-                    .readRepairTimes(
-                        replica.getSchema().getCatalog(), sinceMillis, RepairedRows.MAX_ROW_COUNT))
-        .thenAccept(times -> repairedRows.updateRows(times, depots));
+                Map.entry(
+                    new Differences(replica.getDatabase())
+                        .readRepairTimes(
+                            replica.getSchema().getCatalog(),
+                            sinceMillis,
+                            RepairedRows.MAX_ROW_COUNT),
+                    replica.getSchema().getCatalog()))
+        .thenAccept(
+            repairs -> repairedRows.updateRows(repairs.getKey(), repairs.getValue(), depots));
   }
 
   /** Corrupt row clocks can be the cause. Each process checks once per schema version. */

@@ -243,7 +243,7 @@ public final class HistoryFetcher {
   }
 
   private List<Address> listSources() {
-    List<DepotInfo> depots = new ArrayList<>(services.getControl().getView().getDepots());
+    List<DepotInfo> depots = new ArrayList<>(services.getControl().getView().listCoveringDepots());
     depots.removeIf(depot -> depot.identity().siteId() == services.getSiteId());
     Collections.shuffle(depots, new Random(services.getEnvironment().getRandom().nextLong()));
     depots.sort(Comparator.comparing(depot -> depot.identity().role() != Role.HEADQUARTERS));

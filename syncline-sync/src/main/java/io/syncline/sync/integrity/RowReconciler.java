@@ -333,9 +333,11 @@ final class RowReconciler {
     while (consumedCount < Math.min(rows.size(), MAX_REQUEST_ROW_COUNT)
         && byteCount < ComparisonMessages.TARGET_LIST_BYTES) {
       RowReference row = rows.get(consumedCount++);
-      Table table = catalog.getTable(row.tableId());
+      Table table =
+          catalog.findTable(row.tableId()); // Headquarters can name a later version's table.
+
       RowVersion version =
-          table.isDropped() || unsent.containsRow(row)
+          table == null || table.isDropped() || unsent.containsRow(row)
               ? null
               : RowVersion.readVersion(database, table, row.key());
       if (version != null && !(held.containsRow(row) && version.isConsistent())) {

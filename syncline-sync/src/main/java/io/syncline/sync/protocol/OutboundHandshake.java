@@ -3,6 +3,7 @@ package io.syncline.sync.protocol;
 import io.syncline.core.clock.ClockSample;
 import io.syncline.core.util.Text;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.control.PartitionIdSet;
 import io.syncline.sync.protocol.wire.ClockContinuity;
 import io.syncline.sync.protocol.wire.CompactVector;
 import io.syncline.sync.protocol.wire.Hello;
@@ -114,7 +115,11 @@ public final class OutboundHandshake implements Link.Listener {
   private void sendHello(Hello.Builder template) {
     clockSteps = new ClockStepDetector(services.getClock());
     sentMillis = services.getClock().getEpochMillis();
-    sentVector = services.getLog().getHeads().createCopy();
+    PartitionIdSet partitions =
+        template.getMode() == Hello.Mode.GOSSIP
+            ? services.getCommonPartitions(link.getPeer())
+            : PartitionIdSet.ALL;
+    sentVector = partitions.restrictVector(services.getLog().getHeads()).createCopy();
     CompactVector vector =
         isFullVector ? VectorCodec.encodeFull(sentVector) : VectorCodec.encodeCompact(sentVector);
     template

@@ -12,6 +12,7 @@ import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.sqlite.Metadata;
+import io.syncline.sync.control.FleetView;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.SiteWarnings;
 import java.time.Duration;
@@ -144,11 +145,15 @@ public final class Pruner {
   }
 
   private void pruneIfDue(Replica replica, VersionVector replicated, long nowMillis) {
-    if (services.getSite().getControlStore().getView().getDepots().size() > 1) {
+    FleetView view = services.getSite().getControlStore().getView();
+    if (view.getDepots().size() > 1) {
+      Set<Integer> partitionIds = new HashSet<>(replicated.getPartitionIds());
+      partitionIds.removeIf(partitionId -> view.getHolders().listHolders(partitionId).size() == 1);
       replica
           .getDatabase()
           .runWithoutFsync(
-              () -> replica.getSealedBatches().recordReplicated(replicated.getOffsets()));
+              () ->
+                  replica.getSealedBatches().recordReplicated(replicated.restrictTo(partitionIds)));
     }
     SyncSettings settings = services.getSettings();
     Metadata metadata = new Metadata(replica.getDatabase());
@@ -181,12 +186,7 @@ public final class Pruner {
               }
               // A depot can serve for months without writing, and then be restored.
               Set<Integer> keptSiteIds = new HashSet<>(Set.of(replica.getSiteId()));
-              services
-                  .getSite()
-                  .getControlStore()
-                  .getView()
-                  .getDepots()
-                  .forEach(depot -> keptSiteIds.add(depot.identity().siteId()));
+              view.getDepots().forEach(depot -> keptSiteIds.add(depot.identity().siteId()));
               new AppliedBatches(replica.getDatabase()).trimIdleChains(keptSiteIds, nowMillis);
               metadata.setValue(LAST_PRUNE_KEY, nowMillis);
             });

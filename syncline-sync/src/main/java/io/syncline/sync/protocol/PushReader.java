@@ -12,6 +12,7 @@ import io.syncline.storage.log.Entry;
 import io.syncline.storage.log.VersionVector;
 import io.syncline.storage.outbox.RestampedRange;
 import io.syncline.storage.upgrade.RekeyedRows;
+import io.syncline.sync.control.PartitionIdSet;
 import io.syncline.sync.protocol.wire.Fragment;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.site.Site;
@@ -34,10 +35,11 @@ final class PushReader {
 
   private final DeferredEditPoller deferredEdits;
   private final SyncSettings settings;
-  private final Map<Long, Long> depotVector;
+  private final VersionVector depotVector;
   private final Map<Hash, Long> uploadedByteCounts;
   private final Runnable clockCheck;
   private final Deque<Batch> unreadBatches = new ArrayDeque<>();
+  private PartitionIdSet depotPartitions = PartitionIdSet.ALL;
   private ChainHead listedHead = ChainHead.EMPTY;
   private List<RestampedRange> sentRanges = List.of();
   private volatile boolean hasPulled;
@@ -67,7 +69,7 @@ final class PushReader {
       Runnable clockCheck) {
     deferredEdits = new DeferredEditPoller(site);
     this.settings = settings;
-    this.depotVector = depotVector.createCopy().getOffsets();
+    this.depotVector = depotVector.createCopy();
     this.uploadedByteCounts = new HashMap<>(uploadedByteCounts);
     this.clockCheck = clockCheck;
   }
@@ -105,6 +107,11 @@ final class PushReader {
         deferredEdits.hasPendingEdits() || !new RekeyedRows(replica.getDatabase()).isEmpty());
   }
 
+  /** Call it before the first {@link #readPage}. */
+  void setDepotPartitions(PartitionIdSet partitions) {
+    depotPartitions = partitions;
+  }
+
   /** Records the end of the connection's first pull. Any thread may call it. */
   void recordPull() {
     hasPulled = true;
@@ -135,6 +142,12 @@ final class PushReader {
 
   private void listBatches(Replica replica) {
     SealedBatches sealed = replica.getSealedBatches();
+    if (!depotPartitions.isAll()) {
+      // The depot's vector is no evidence against a receipt in a partition that it does not hold.
+      sealed.listReceiptHeads().stream()
+          .filter(head -> !depotPartitions.contains(head.partitionId()))
+          .forEach(depotVector::setHead);
+    }
     List<Batch> batches =
         new ArrayList<>(
             sealed.listMissing(depotVector, listedHead.sequence(), MAX_LISTED_BATCH_COUNT));

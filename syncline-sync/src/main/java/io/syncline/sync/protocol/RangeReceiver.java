@@ -10,6 +10,7 @@ import io.syncline.sync.protocol.wire.Message;
 import io.syncline.sync.runtime.Futures;
 import io.syncline.sync.security.VerifyingKey;
 import io.syncline.sync.wire.Link;
+import io.syncline.sync.wire.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,12 @@ public final class RangeReceiver {
 
   public void receiveRange(Message message) {
     CompressedRange encoded = message.getRange();
+    if (!services.getLogPartitions().contains(encoded.getPartitionId())) {
+      throw new ProtocolException(
+          Text.format(
+              "received a range of partitionId=%d, which this depot does not hold",
+              encoded.getPartitionId()));
+    }
     groupByteCount +=
         message.getSerializedSize() + computeDecodedSize(encoded) + RANGE_OVERHEAD_BYTES;
     group.add(new Received(message, getDepotKey(encoded)));

@@ -132,7 +132,7 @@ public final class SnapshotServer implements AutoCloseable {
   CompletableFuture<ServedSnapshot> acquireSnapshot(
       ManifestRequest request, Erasure erasure, SiteIdentity site) {
     return source
-        .selectVariant(site, request.getMaxSchemaVersion(), erasure)
+        .selectVariant(site, request, erasure)
         .thenCompose(variant -> acquireSnapshot(request, variant));
   }
 

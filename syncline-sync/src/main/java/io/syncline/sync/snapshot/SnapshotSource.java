@@ -4,6 +4,7 @@ import io.syncline.storage.migration.SnapshotRequirement;
 import io.syncline.storage.row.SnapshotFilter;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.snapshot.SnapshotProto.Erasure;
+import io.syncline.sync.snapshot.SnapshotProto.ManifestRequest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,7 @@ public interface SnapshotSource {
 
   /** Returns the variant for {@code site}, or fails with the reason why there is none. */
   default CompletableFuture<Variant> selectVariant(
-      SiteIdentity site, int maxSchemaVersion, Erasure erasure) {
+      SiteIdentity site, ManifestRequest request, Erasure erasure) {
     return CompletableFuture.completedFuture(Variant.COMPLETE);
   }
 

@@ -12,6 +12,7 @@ import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,12 @@ public final class ClockProbe implements Link.Listener {
         .startOperation(
             () ->
                 CompletableFuture.allOf(
-                        store.getDepotAddresses().stream()
+                        Stream.concat(
+                                store.getDepotAddresses().stream(),
+                                store.getView().getDepots().stream()
+                                    .filter(depot -> !depot.identity().equals(store.getIdentity()))
+                                    .flatMap(depot -> Stream.ofNullable(depot.address())))
+                            .distinct()
                             .map(
                                 address ->
                                     sendProbe(environment, control, address)

@@ -28,6 +28,9 @@ public final class Handshakes {
     if (refusal.getReason() == Refusal.Reason.DUPLICATE_SERVER) {
       return new DuplicateServerException(description);
     }
+    if (refusal.getReason() == Refusal.Reason.FOREIGN_PARTITION) {
+      return new ForeignPartitionException(description);
+    }
     if (refusal.getRetryMillis() > 0) {
       return new PeerBusyException(description, refusal.getRetryMillis());
     }
@@ -39,8 +42,13 @@ public final class Handshakes {
   static Refusal.Builder describeFailure(RuntimeException failure) {
     boolean isPeerFault =
         failure instanceof ProtocolException || failure instanceof MalformedDataException;
+    Refusal.Reason reason =
+        isPeerFault ? Refusal.Reason.PROTOCOL_ERROR : Refusal.Reason.UNAVAILABLE;
     return Refusal.newBuilder()
-        .setReason(isPeerFault ? Refusal.Reason.PROTOCOL_ERROR : Refusal.Reason.UNAVAILABLE)
+        .setReason(
+            failure instanceof ForeignPartitionException
+                ? Refusal.Reason.FOREIGN_PARTITION
+                : reason)
         .setDescription(PeerText.sanitizeText(String.valueOf(failure.getMessage())));
   }
 }
