@@ -1,17 +1,20 @@
 package io.syncline.sim.simulation;
 
 import io.syncline.sim.simulation.fault.Fault;
+import io.syncline.sim.simulation.regional.RegionalLayout;
 import io.syncline.sync.protocol.SyncSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one seed runs. Each seed enables only some faults, which produces deeper combinations of
  * those than enabling all would.
  *
+ * @param depotCount with a {@link RegionalLayout}, the least number of holders of a region
  * @param commitsOnDepots false if the only depot can lose its disk, and with it its own edits
  */
 record RunProfile(
@@ -32,12 +35,15 @@ record RunProfile(
           Fault.REVOCATION_ROLLBACK,
           Fault.FLIPPED_BIT);
 
-  static RunProfile generateProfile(RandomGenerator random, boolean isPartitioned) {
-    int depotCount = chooseValue(random, 1, 2, 2, 3, 3, 3, 4, 5);
+  static RunProfile generateProfile(
+      RandomGenerator random, boolean isPartitioned, @Nullable RegionalLayout layout) {
+    int depotCount =
+        layout != null ? layout.countMinHolders() : chooseValue(random, 1, 2, 2, 3, 3, 3, 4, 5);
     double faultProbability = random.nextDouble(0.15, 0.6);
     List<Fault> faults = new ArrayList<>();
     for (Fault fault : Fault.values()) {
-      if (random.nextDouble() < (fault == Fault.MIGRATION ? 0.8 : faultProbability)) {
+      if ((layout != null || !fault.isRegional())
+          && random.nextDouble() < (fault == Fault.MIGRATION ? 0.8 : faultProbability)) {
         faults.add(fault);
       }
     }

@@ -74,6 +74,11 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
       description = "Keep a mirror of each site from a feed, and compare it.")
   boolean checksFeeds;
 
+  @Option(
+      names = "--regional",
+      description = "Like --partitioned, with 8 to 10 depots that hold only some regions.")
+  boolean isRegional;
+
   @Mixin ScratchOption scratch = new ScratchOption();
 
   @Spec CommandSpec spec = CommandSpec.create();
@@ -98,9 +103,10 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
     if (seedCount < 1 || threadCount < 1) {
       throw new ParameterException(spec.commandLine(), "--seeds and --threads must be at least 1");
     }
-    if (isPartitioned && previousHome != null) {
+    if ((isPartitioned || isRegional) && previousHome != null) {
       throw new ParameterException(
-          spec.commandLine(), "--partitioned cannot be combined with --previous-release");
+          spec.commandLine(),
+          "--partitioned and --regional cannot be combined with --previous-release");
     }
     Path directory = scratch.createDirectory();
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);
@@ -109,7 +115,8 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
           new Simulator(
               directory,
               previousHome == null ? null : new PreviousRelease(previousHome),
-              isPartitioned);
+              isPartitioned,
+              isRegional);
       simulator.setChecksFeeds(checksFeeds);
       Callable<Object> task = Executors.callable(() -> runSeeds(simulator));
       for (Future<Object> worker : executor.invokeAll(Collections.nCopies(threadCount, task))) {

@@ -10,6 +10,8 @@ import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
+import io.syncline.sim.simulation.regional.RegionalLayout;
+import io.syncline.sim.simulation.regional.RegionalMonitor;
 import io.syncline.sim.simulation.runtime.Trace;
 import io.syncline.sim.simulation.workload.VersionRows;
 import io.syncline.sim.simulation.workload.WorkloadPartitions;
@@ -17,6 +19,7 @@ import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.protocol.SyncSettings;
 import io.syncline.sync.runtime.Futures;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -37,11 +40,14 @@ final class Simulation implements SiteListener {
   private final SimulatedFleet fleet;
   private final HistoryRecorder recorder;
   private @Nullable FeedChecker feedChecker;
+  private final @Nullable RegionalLayout layout;
+  private @Nullable RegionalMonitor monitor;
 
-  Simulation(long seed, Path directory, boolean isPartitioned) {
+  Simulation(long seed, Path directory, boolean isPartitioned, @Nullable RegionalLayout layout) {
+    this.layout = layout;
     this.seed = seed;
     random = new SplittableRandom(~seed);
-    profile = RunProfile.generateProfile(random, isPartitioned);
+    profile = RunProfile.generateProfile(random, isPartitioned, layout);
     fleet = new SimulatedFleet(directory, seed, profile.settings());
     recorder = new HistoryRecorder(fleet);
   }
@@ -54,7 +60,12 @@ final class Simulation implements SiteListener {
     Trace trace = fleet.getScheduler().getTrace();
     try (NodeLog log = new NodeLog(this::recordLogMessage);
         fleet) {
-      templates.populateFleet(fleet, profile.depotCount(), profile.deviceCount());
+      if (layout == null) {
+        templates.populateFleet(fleet, profile.depotCount(), profile.deviceCount());
+      } else {
+        templates.populateFleet(fleet, layout);
+        trace.recordStep(layout.toString());
+      }
       trace.recordStep(profile.toString());
       runFleet(templates.isPartitioned() && seed % 2 == 0);
     } catch (RuntimeException e) {
@@ -65,12 +76,12 @@ final class Simulation implements SiteListener {
         .getHandlerFailures()
         .forEach(failure -> recorder.recordIfUnexpected("a connection handler", failure));
     new Coverage(recorder.getHistory()).countCases(fleet);
+    List<Violation> violations = new ArrayList<>(Violation.findViolations(recorder.getHistory()));
+    if (monitor != null) {
+      violations.addAll(monitor.findViolations());
+    }
     return new RunResult(
-        seed,
-        Violation.findViolations(recorder.getHistory()),
-        trace.getHash(),
-        trace.getLines(),
-        recorder.getHistory().counters());
+        seed, violations, trace.getHash(), trace.getLines(), recorder.getHistory().counters());
   }
 
   @Override
@@ -82,15 +93,26 @@ final class Simulation implements SiteListener {
     }
   }
 
+  @Override
+  public void onLogCommit(SimulatedSite site) {
+    if (monitor != null && site.isDepot()) {
+      monitor.observeLog(site);
+    }
+  }
+
   private void runFleet(boolean changesSubscriptions) {
     long startMillis = fleet.getScheduler().getEpochMillis();
     fleet.setListener(this);
-    FaultInjector injector = new FaultInjector(fleet, recorder);
+    FaultInjector injector = new FaultInjector(fleet, recorder, profile.depotCount());
+    if (layout != null) {
+      monitor = new RegionalMonitor(fleet, recorder.getHistory(), injector::isMember);
+      injector.setSubscriptionListener(monitor::recordSubscription);
+    }
     injector.startSites();
     fleet.getScheduler().runFor(random.nextInt(2_000));
     for (int stepIndex = 0; stepIndex < profile.stepCount(); stepIndex++) {
       if (changesSubscriptions && random.nextInt(STEPS_PER_SUBSCRIPTION_CHANGE) == 0) {
-        changeSubscription();
+        changeSubscription(injector);
       }
       runStep(injector);
       int maxDelayMillis =
@@ -137,17 +159,12 @@ final class Simulation implements SiteListener {
     }
   }
 
-  private void changeSubscription() {
+  private void changeSubscription(FaultInjector injector) {
     if (fleet.getHeadquarters().isRunning()) {
       List<SimulatedSite> devices =
           fleet.getSites().stream().filter(site -> !site.isDepot()).toList();
       String name = devices.get(random.nextInt(devices.size())).getSiteName();
-      Subscription subscription = WorkloadPartitions.generateSubscription(random);
-      fleet.getScheduler().getTrace().recordStep("subscribe " + name + " to " + subscription);
-      Futures.handleOutcome(
-          fleet.subscribeDevice(name, subscription),
-          depotCount -> recorder.getHistory().addToCounter("subscription changes", 1),
-          failure -> recorder.recordIfUnexpected("subscribe " + name, failure));
+      var unused = injector.subscribeDevice(name, WorkloadPartitions.generateSubscription(random));
     }
   }
 
@@ -159,7 +176,7 @@ final class Simulation implements SiteListener {
       return;
     }
     SimulatedSite device = devices.get(random.nextInt(devices.size()));
-    SimulatedSite depot = fleet.getDepots().get(random.nextInt(fleet.getDepots().size()));
+    SimulatedSite depot = chooseDepot(device);
     Trace trace = fleet.getScheduler().getTrace();
     CompletableFuture<?> command =
         device.hasPreviousRelease()
@@ -186,6 +203,19 @@ final class Simulation implements SiteListener {
             };
     Futures.handleOutcome(
         command, result -> {}, failure -> recorder.recordIfUnexpected(device.getName(), failure));
+  }
+
+  /**
+   * Most regional depots refuse {@code device}, so three of four rounds go to one that holds its
+   * partitions.
+   */
+  private SimulatedSite chooseDepot(SimulatedSite device) {
+    List<SimulatedSite> depots = new ArrayList<>(fleet.getDepots());
+    if (layout != null && device.hasReplica() && random.nextInt(4) != 0) {
+      depots.removeIf(
+          depot -> !depot.getEnrolledSubscription().covers(device.getReplica().getSubscription()));
+    }
+    return depots.get(random.nextInt(depots.size()));
   }
 
   private CompletableFuture<?> startPreviousCommand(SimulatedSite device, SimulatedSite depot) {

@@ -1,6 +1,7 @@
 package io.syncline.sim.simulation;
 
 import io.syncline.sim.simulation.fleet.PreviousRelease;
+import io.syncline.sim.simulation.regional.RegionalLayout;
 import io.syncline.sync.files.DurableFiles;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,21 +11,27 @@ import org.jspecify.annotations.Nullable;
 public final class Simulator {
   private final Path directory;
   private final FleetTemplates templates;
+  private final boolean isRegional;
   private final AtomicLong runCount = new AtomicLong();
   private boolean checksFeeds;
 
   /** The caller deletes {@code directory}. One in a RAM file system makes fsync free. */
   public Simulator(Path directory) {
-    this(directory, null, false);
+    this(directory, null, false, false);
   }
 
   /**
    * Each fleet starts under {@code previousRelease}, if there is one, and is upgraded during its
    * run.
    */
-  Simulator(Path directory, @Nullable PreviousRelease previousRelease, boolean isPartitioned) {
+  Simulator(
+      Path directory,
+      @Nullable PreviousRelease previousRelease,
+      boolean isPartitioned,
+      boolean isRegional) {
+    this.isRegional = isRegional;
     this.directory = directory;
-    templates = new FleetTemplates(directory, previousRelease, isPartitioned);
+    templates = new FleetTemplates(directory, previousRelease, isPartitioned || isRegional);
   }
 
   /** Makes each site keep a mirror from a feed. Call it before the first seed. */
@@ -37,7 +44,7 @@ public final class Simulator {
   public RunResult runSeed(long seed) {
     Path runDirectory = directory.resolve("run-" + runCount.incrementAndGet());
     try {
-      Simulation simulation = new Simulation(seed, runDirectory, templates.isPartitioned());
+      Simulation simulation = new Simulation(seed, runDirectory, templates.isPartitioned(), isRegional ? RegionalLayout.selectLayout(seed) : null);
       if (checksFeeds) {
         simulation.enableFeeds();
       }

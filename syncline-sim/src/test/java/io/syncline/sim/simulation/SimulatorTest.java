@@ -42,7 +42,7 @@ class SimulatorTest {
   @Test
   @Tag("full")
   void keepsEveryPromiseWithPartitions() {
-    Simulator partitioned = new Simulator(directory.resolve("partitioned"), null, true);
+    Simulator partitioned = new Simulator(directory.resolve("partitioned"), null, true, false);
 
     LongStream.rangeClosed(1, 8)
         .parallel()

@@ -28,7 +28,9 @@ final class ClockFaults implements FaultGroup {
             context.applyToSite(
                 site -> !site.isDepot() && canStepClock(site), this::stepDeviceClock),
         Fault.DEPOT_CLOCK_STEP,
-        this::stepDepotClock);
+        () -> stepDepotClock(/* includesHeadquarters= */ false),
+        Fault.HEADQUARTERS_CLOCK_STEP,
+        () -> stepDepotClock(/* includesHeadquarters= */ true));
   }
 
   @Override
@@ -64,7 +66,7 @@ final class ClockFaults implements FaultGroup {
     context.fleet.getSites().forEach(site -> site.getHost().resume());
   }
 
-  private boolean stepDepotClock() {
+  private boolean stepDepotClock(boolean includesHeadquarters) {
     List<SimulatedSite> depots =
         context.fleet.getDepots().stream().filter(context::isMember).toList();
     // A depot that has not joined yet cannot dispute a clock.
@@ -73,7 +75,8 @@ final class ClockFaults implements FaultGroup {
       return false;
     }
     long offsetMillis = drawLargeOffset();
-    SimulatedSite first = context.chooseElement(depots);
+    SimulatedSite first =
+        includesHeadquarters ? context.fleet.getHeadquarters() : context.chooseElement(depots);
     SimulatedSite second = context.chooseElement(depots);
     boolean hasFirstRebooted = setDepotOffset(first, offsetMillis, true);
     // Two depots share a wrong time server.

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 /** Restored, cloned and emptied disks. They are permanent; the sites restart like crashed ones. */
 final class DiskFaults implements FaultGroup {
   private static final int MAX_SITE_COUNT = 12;
+  private static final int MAX_REGIONAL_SITE_COUNT = 18;
   private static final List<List<String>> LOST_FILE_SETS =
       List.of(
           List.of("data.db", "log.db", "control.db", "identity"),
@@ -98,7 +99,8 @@ final class DiskFaults implements FaultGroup {
             site ->
                 isDevice(site)
                     && site.hasDatabase()
-                    && context.fleet.getSites().size() < MAX_SITE_COUNT)
+                    && context.fleet.getSites().size()
+                        < (context.isRegional ? MAX_REGIONAL_SITE_COUNT : MAX_SITE_COUNT))
         .map(
             device ->
                 backups

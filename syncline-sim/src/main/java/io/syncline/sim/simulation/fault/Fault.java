@@ -30,5 +30,15 @@ public enum Fault {
   STOLEN_DEPOT,
   FLIPPED_BIT,
   SINGLE_FILE_RESTORE,
-  REVOCATION_ROLLBACK
+  REVOCATION_ROLLBACK,
+  HOLDER_OUTAGE,
+  HOME_DEPOT_LOSS,
+  REGION_CHANGE,
+  FOREIGN_COMPARISON,
+  HEADQUARTERS_CLOCK_STEP;
+
+  /** Returns whether only fleets with regional depots have this fault. */
+  public boolean isRegional() {
+    return compareTo(HOLDER_OUTAGE) >= 0;
+  }
 }

@@ -23,6 +23,7 @@ final class FaultContext {
   final SimulatedFleet fleet;
   final HistoryRecorder recorder;
   final RandomGenerator random;
+  final boolean isRegional;
 
   /** Hosts that are never started again. */
   final Set<SimulatedSite> destroyedSites = new HashSet<>();
@@ -37,12 +38,14 @@ final class FaultContext {
   private int depotLossCount;
   private boolean isHeadquartersRestored;
 
-  /** A fleet with one depot survives its loss because the devices push again. */
-  FaultContext(SimulatedFleet fleet, HistoryRecorder recorder) {
+  /** A partition with one holder survives its loss because the devices push again. */
+  FaultContext(SimulatedFleet fleet, HistoryRecorder recorder, int minHolderCount) {
     this.fleet = fleet;
     this.recorder = recorder;
     random = fleet.getScheduler().createRandom();
-    toleratedLossCount = Math.min(MAX_DEPOT_LOSS_COUNT, Math.max(1, fleet.getDepots().size() - 1));
+    toleratedLossCount = Math.min(MAX_DEPOT_LOSS_COUNT, Math.max(1, minHolderCount - 1));
+    isRegional =
+        fleet.getDepots().stream().anyMatch(depot -> !depot.getEnrolledSubscription().isAll());
   }
 
   /** Returns whether {@code site} must converge with the others. */

@@ -1,14 +1,18 @@
 package io.syncline.sim.simulation.fault;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.sim.simulation.check.HistoryRecorder;
 import io.syncline.sim.simulation.fleet.ReferenceRow;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
+import io.syncline.sync.runtime.Futures;
 import java.nio.file.Files;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -18,25 +22,49 @@ public final class FaultInjector {
   private final MembershipFaults membership;
   private final List<FaultGroup> groups;
   private final Map<Fault, BooleanSupplier> injectors = new EnumMap<>(Fault.class);
+  private BiConsumer<String, Subscription> subscriptionListener = (name, subscription) -> {};
   private boolean hasFlippedBit;
   private boolean hasRemovedLastCopy;
 
-  public FaultInjector(SimulatedFleet fleet, HistoryRecorder recorder) {
-    context = new FaultContext(fleet, recorder);
+  /** Takes the least number of depots that hold a partition of the workload. */
+  public FaultInjector(SimulatedFleet fleet, HistoryRecorder recorder, int minHolderCount) {
+    context = new FaultContext(fleet, recorder, minHolderCount);
     Backups backups = new Backups(context);
     LeakTracker leaks = new LeakTracker(context);
     membership = new MembershipFaults(context, backups);
+    NetworkFaults network = new NetworkFaults(context);
     groups =
         List.of(
-            new NetworkFaults(context),
+            network,
             new UpgradeFaults(context),
             new ProcessFaults(context),
             new ClockFaults(context),
             new DiskFaults(context, backups),
             new FileFaults(context, backups, leaks),
             new SchemaFaults(context, backups),
-            membership);
+            membership,
+            new RegionalFaults(context, this, network, membership));
     groups.forEach(group -> injectors.putAll(group.getInjectors()));
+  }
+
+  public void setSubscriptionListener(BiConsumer<String, Subscription> listener) {
+    subscriptionListener = listener;
+  }
+
+  /** Call it while headquarters runs. */
+  public CompletableFuture<?> subscribeDevice(String name, Subscription subscription) {
+    context.recordStep("subscribe " + name + " to " + subscription);
+    subscriptionListener.accept(name, subscription);
+    CompletableFuture<Integer> change = context.fleet.subscribeDevice(name, subscription);
+    Futures.handleOutcome(
+        change,
+        depotCount -> context.recorder.getHistory().addToCounter("subscription changes", 1),
+        failure -> context.recorder.recordIfUnexpected("subscribe " + name, failure));
+    return change;
+  }
+
+  public boolean isMember(SimulatedSite site) {
+    return context.isMember(site);
   }
 
   public void startSites() {

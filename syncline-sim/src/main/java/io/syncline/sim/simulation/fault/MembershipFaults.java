@@ -5,6 +5,7 @@ import io.syncline.sim.simulation.check.History;
 import io.syncline.sim.simulation.fleet.SimulatedFleet;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.workload.Transaction;
+import io.syncline.sim.simulation.workload.WorkloadPartitions;
 import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Headquarters;
 import java.util.BitSet;
@@ -167,8 +168,10 @@ final class MembershipFaults implements FaultGroup {
     String name = "new-" + role + ++joinCount;
     context.observeOperation(
         "enroll " + name,
-        fleet
-            .enrollSite(name, role)
+        (context.isRegional
+                ? fleet.enrollSubscribedSite(
+                    name, role, WorkloadPartitions.generateSubscription(context.random))
+                : fleet.enrollSite(name, role))
             .thenAccept(
                 credentials ->
                     context.recorder.recordDiskReplacement(
@@ -176,7 +179,7 @@ final class MembershipFaults implements FaultGroup {
     return true;
   }
 
-  private void destroyDepot(SimulatedSite depot) {
+  void destroyDepot(SimulatedSite depot) {
     context.recordStep(depot + " is destroyed");
     context.powerOff(depot);
     context.destroyedSites.add(depot);

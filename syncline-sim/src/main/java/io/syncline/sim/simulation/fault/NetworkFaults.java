@@ -67,6 +67,11 @@ final class NetworkFaults implements FaultGroup {
         .fleet
         .getSites()
         .forEach(site -> (context.random.nextBoolean() ? sources : destinations).add(site));
+    blockLinks(sources, destinations, isOneWay);
+    return !sources.isEmpty() && !destinations.isEmpty();
+  }
+
+  void blockLinks(List<SimulatedSite> sources, List<SimulatedSite> destinations, boolean isOneWay) {
     context.recordStep("partition " + sources + (isOneWay ? " -> " : " <-> ") + destinations);
     for (SimulatedSite source : sources) {
       for (SimulatedSite destination : destinations) {
@@ -77,7 +82,6 @@ final class NetworkFaults implements FaultGroup {
       }
     }
     isActive = true;
-    return !sources.isEmpty() && !destinations.isEmpty();
   }
 
   private void resetConnections(SimulatedSite site) {

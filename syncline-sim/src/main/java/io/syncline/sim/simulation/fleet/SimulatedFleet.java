@@ -28,6 +28,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -167,7 +169,16 @@ public final class SimulatedFleet implements AutoCloseable {
 
   /** Enrolls, joins and starts a site. */
   public SimulatedSite addSite(String name, Role role) {
-    SimulatedSite site = addHost(name, awaitResult(enrollSite(name, role)));
+    return addSite(name, awaitResult(enrollSite(name, role)));
+  }
+
+  /** Like {@link #addSite(String, Role)}, with the addresses of {@link #enrollSubscribedSite}. */
+  public SimulatedSite addSubscribedSite(String name, Role role, Subscription subscription) {
+    return addSite(name, awaitResult(enrollSubscribedSite(name, role, subscription)));
+  }
+
+  private SimulatedSite addSite(String name, CredentialsFile credentials) {
+    SimulatedSite site = addHost(name, credentials);
     startSite(site);
     return site;
   }
@@ -210,12 +221,27 @@ public final class SimulatedFleet implements AutoCloseable {
   }
 
   public CompletableFuture<CredentialsFile> enrollSite(String name, Role role) {
-    List<Address> addresses = getDepots().stream().map(SimulatedSite::getAddress).toList();
+    return enrollSite(new EnrollmentRequest(name, role), getDepots());
+  }
+
+  /**
+   * The site tries the newest depot first and headquarters last, whichever partitions they hold.
+   */
+  public CompletableFuture<CredentialsFile> enrollSubscribedSite(
+      String name, Role role, Subscription subscription) {
+    List<SimulatedSite> depots = new ArrayList<>(getDepots());
+    Collections.reverse(depots);
+    return enrollSite(new EnrollmentRequest(name, role, subscription), depots);
+  }
+
+  private CompletableFuture<CredentialsFile> enrollSite(
+      EnrollmentRequest request, List<SimulatedSite> depots) {
+    List<Address> addresses = depots.stream().map(SimulatedSite::getAddress).toList();
     return getHeadquarters()
         .callSite(
             (environment, site) ->
                 new Headquarters(environment, site)
-                    .enrollSites(List.of(new EnrollmentRequest(name, role)), addresses)
+                    .enrollSites(List.of(request), addresses)
                     .thenApply(files -> files.get(0)));
   }
 

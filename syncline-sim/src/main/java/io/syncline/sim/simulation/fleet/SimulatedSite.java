@@ -1,12 +1,18 @@
 package io.syncline.sim.simulation.fleet;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.sim.simulation.runtime.SimulatedEnvironment;
 import io.syncline.sim.simulation.runtime.SimulatedHost;
 import io.syncline.storage.Replica;
 import io.syncline.sync.client.DeviceNode;
+import io.syncline.sync.control.ControlProto.RecordBody;
+import io.syncline.sync.control.ControlProto.Signed;
+import io.syncline.sync.control.ControlRecord;
 import io.syncline.sync.control.CredentialsFile;
+import io.syncline.sync.control.Messages;
+import io.syncline.sync.control.PartitionRecords;
 import io.syncline.sync.depot.DepotNode;
 import io.syncline.sync.device.SyncResult;
 import io.syncline.sync.integrity.ComparisonResult;
@@ -14,7 +20,9 @@ import io.syncline.sync.integrity.Resolution;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.Futures;
+import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Site;
+import io.syncline.sync.site.SiteLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,6 +50,7 @@ public final class SimulatedSite {
   private final SimulatedHost host;
   private final SimulatedDisk disk;
   private final CredentialsFile credentials;
+  private final Subscription enrolledSubscription;
 
   private @Nullable SiteProcess process;
   private @Nullable Replica replica;
@@ -56,6 +65,20 @@ public final class SimulatedSite {
       SimulatedFleet fleet, String hostName, Path directory, CredentialsFile credentials) {
     this.fleet = fleet;
     this.credentials = credentials;
+    enrolledSubscription =
+        credentials.initialRecords().stream()
+            .map(
+                encoded ->
+                    ControlRecord.fromSigned(
+                            Messages.parseMessage(Signed.parser(), encoded.toByteArray()))
+                        .body())
+            .filter(RecordBody::hasSubscription)
+            .map(
+                body ->
+                    PartitionRecords.decodeSubscription(
+                        body.getSubscription().getPartitionNamesList()))
+            .findFirst()
+            .orElse(Subscription.ALL);
     host = new SimulatedHost(hostName, fleet.getScheduler());
     disk = new SimulatedDisk(directory, fleet.getScheduler().createRandom());
   }
@@ -75,6 +98,19 @@ public final class SimulatedSite {
 
   public CredentialsFile getCredentials() {
     return credentials;
+  }
+
+  /** Returns the first subscription, which a depot keeps. */
+  public Subscription getEnrolledSubscription() {
+    return enrolledSubscription;
+  }
+
+  /** Returns the site that peers see, which is another one during an impersonation. */
+  public SiteIdentity getPresentedIdentity() {
+    return fleet
+        .getNetwork()
+        .resolveCredentials(getName(), credentials.credentials())
+        .getIdentity();
   }
 
   public boolean isDepot() {
@@ -360,6 +396,8 @@ public final class SimulatedSite {
     disk.recordCommit(file, isDurable);
     if (file.equals(getDirectory().resolve(DATABASE_FILE_NAME)) && hasDatabase()) {
       fleet.getListener().onReplicaCommit(this);
+    } else if (file.equals(new SiteLayout(getDirectory()).getLogFile())) {
+      fleet.getListener().onLogCommit(this);
     }
     if (commitsUntilCrash > 0 && --commitsUntilCrash == 0) {
       fleet

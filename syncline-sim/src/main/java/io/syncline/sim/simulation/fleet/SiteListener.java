@@ -6,4 +6,7 @@ public interface SiteListener {
 
   /** Called after each transaction that Syncline commits to the site's {@code data.db}. */
   default void onReplicaCommit(SimulatedSite site) {}
+
+  /** Likewise for its {@code log.db}. */
+  default void onLogCommit(SimulatedSite site) {}
 }

@@ -118,7 +118,16 @@ public final class SimulatedNetwork {
     hostsIgnoringRevocation.add(host);
   }
 
-  Credentials resolveCredentials(String host, Credentials ownCredentials) {
+  /** Returns whether {@code host} has an open socket whose peer is on {@code peerHost}. */
+  public boolean hasConnection(String host, String peerHost) {
+    return connections.stream()
+        .anyMatch(
+            connection ->
+                connection.getHostName().equals(host)
+                    && connection.getRemoteAddress().host().equals(peerHost));
+  }
+
+  public Credentials resolveCredentials(String host, Credentials ownCredentials) {
     return substituteCredentials.getOrDefault(host, ownCredentials);
   }
 
