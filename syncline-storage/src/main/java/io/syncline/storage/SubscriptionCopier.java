@@ -173,7 +173,7 @@ public final class SubscriptionCopier {
     } else if (!held.covers(subscription)) {
       throw new SynclineException(
           Text.format(
-              "the snapshot has only the partitions %s, and this site needs %s; write the snapshot on a depot",
+              "the snapshot has only the partitions %s, and this site needs %s; write the snapshot on a depot that holds them",
               held, subscription));
     }
     ReplicaUpgrade.upgradeSnapshot(snapshotFile, clock);

@@ -1,5 +1,6 @@
 package io.syncline.cli.admin;
 
+import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.cli.report.QuarantineReports;
@@ -65,7 +66,7 @@ public final class DepotAdminSource implements AdminSource {
           new QuarantineReports(site, replica).listGroupsWithoutRowData(),
           new UnverifiedBatches(replica.getDatabase())
               .listAuthorIds().stream().map(new SiteNames(site)::getName).toList(),
-          FleetMember.readMembers(site),
+          FleetMember.readMembers(site), PartitionCoverage.listPartitions(site.getControlStore().getView()),
           violations,
           violations == null || violationMonitor.isPending());
     }

@@ -29,7 +29,8 @@ final class DepotMetrics {
       registerMultiGauge("peer.lag.entries", "Log entries that a linked depot lacks");
   private final MultiGauge devicesByVersion =
       registerMultiGauge("fleet.devices", "Unrevoked devices by schema version");
-  private final MultiGauge roundDuration =
+  private final MultiGauge partitionHolders = registerMultiGauge("partition.holders", "Depots that hold a partition, if some are regional");
+private final MultiGauge roundDuration =
       registerMultiGauge(
           "recent.sync.duration.seconds", "Duration of the latest rounds served here");
   private final MultiGauge health =
@@ -62,7 +63,10 @@ final class DepotMetrics {
     replaceRows(peerLag, "peer", lagByPeer);
     replaceRows(devicesByVersion, "schema_version", observation.countDevicesByVersion());
     replaceRows(roundDuration, "percentile", computeRoundPercentiles());
-    Map<String, Number> failuresByCheck = new TreeMap<>();
+    Map<String, Number> holdersByPartition = new TreeMap<>();
+observation.partitions().forEach(partition -> holdersByPartition.put(partition.name(), partition.holderNames().size()));
+replaceRows(partitionHolders, "partition", holdersByPartition);
+Map<String, Number> failuresByCheck = new TreeMap<>();
     FleetHealth.listChecks(observation)
         .forEach(check -> failuresByCheck.put(check.name(), check.count()));
     if (observation.countViolations() == null) {

@@ -1,5 +1,6 @@
 package io.syncline.cli.admin;
 
+import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.storage.capture.Violations;
@@ -36,8 +37,7 @@ record DepotObservation(
     List<FeedStatus> feeds,
     List<Report> quarantineGroups,
     List<String> unverifiedAuthors,
-    List<FleetMember> members,
-    ViolationMonitor.@Nullable Result violations,
+    List<FleetMember> members, List<PartitionCoverage> partitions, ViolationMonitor.@Nullable Result violations,
     boolean isViolationCheckPending) {
   private static final Duration STALE_AGE = Duration.ofDays(1);
   private static final List<Duration> SYNC_AGE_BOUNDS =
@@ -182,7 +182,7 @@ record DepotObservation(
                         describePeer(peer)
                             .addField("is_unreachable", unreachableNames.contains(peer.name())))
                 .toList())
-        .addField(
+        .addField("partitions", partitions.stream().map(PartitionCoverage::createReport).toList()).addField(
             "sync_times",
             new SyncTimes(query.rounds(), time, members).createReport(histories.stream()))
         .addField("sites", listedSites.stream().map(DepotObservation::describeSite).toList());

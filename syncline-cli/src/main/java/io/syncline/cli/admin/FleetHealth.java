@@ -1,5 +1,6 @@
 package io.syncline.cli.admin;
 
+import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
 import io.syncline.core.util.Text;
@@ -75,7 +76,8 @@ final class FleetHealth {
             "Depots that cannot sync or merge",
             "In the depot's directory, run 'syncline status .' and follow its message.",
             listProblems(others, true)),
-        new Check(
+        new Check("under_replicated_partitions", "Partitions with fewer than three holders", "Enroll and start further depots that hold them. Headquarters counts as one holder.", PartitionCoverage.listUnderReplicatedNames(observation.partitions())),
+new Check(
             "pinned_depots",
             "Pinned depots that hold edits back",
             "In the depot's directory, run 'syncline unpin .' once its application supports the new schema.",

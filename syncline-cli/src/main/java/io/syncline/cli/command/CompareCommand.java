@@ -1,5 +1,8 @@
 package io.syncline.cli.command;
 
+import io.syncline.core.SynclineException;
+import io.syncline.sync.security.Role;
+import io.syncline.sync.control.FleetView;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ExitCode;
@@ -55,7 +58,11 @@ final class CompareCommand extends SiteCommand {
         keptSide == null
             ? Resolution.AUTOMATIC
             : Resolution.valueOf("KEEP_" + keptSide.toUpperCase(Locale.ROOT));
-    ComparisonResult result;
+    FleetView view = site.getControlStore().getView();
+if (depots.isEmpty() && view.getHolders().hasRegionalDepot() && site.getIdentity().role() == Role.HEADQUARTERS && view.listCoveringDepots().size() == 1) {
+throw new SynclineException("no other depot holds every partition; run 'syncline compare' on a depot of each partition, which compares it with headquarters");
+}
+ComparisonResult result;
     try (NodeRuntime runtime = new NodeRuntime(getContext());
         DeviceNode device = runtime.createDevice(site, SyncListener.NONE)) {
       result = Futures.awaitResult(device.compareContents(depots, resolution));

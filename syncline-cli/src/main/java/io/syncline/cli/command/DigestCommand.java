@@ -31,7 +31,8 @@ final class DigestCommand extends ReplicaCommand {
 
   @Override
   int runOnReplica(Site site, Replica replica) {
-    return depot == null ? printDigest(replica.computeDigest()) : compareWithDepot(site, depot);
+    warnIfRegional(site, "rows");
+return depot == null ? printDigest(replica.computeDigest()) : compareWithDepot(site, depot);
   }
 
   private int printDigest(Digest digest) {

@@ -1,5 +1,6 @@
 package io.syncline.cli.command;
 
+import io.syncline.sync.control.FleetView;
 import io.syncline.cli.input.EnrollmentCsv;
 import io.syncline.cli.input.EnrollmentRow;
 import io.syncline.cli.input.PartitionList;
@@ -72,7 +73,8 @@ final class EnrollCommand extends SiteCommand {
       description = "The credentials file; with --csv, the directory for NAME.credentials.")
   Path output;
 
-  @Mixin ReportOption reportOption;
+  @Mixin HeadquartersOnlyOption headquartersOnlyOption;
+@Mixin ReportOption reportOption;
 
   @Override
   void validateArguments() {
@@ -92,6 +94,7 @@ final class EnrollCommand extends SiteCommand {
                 .setPartitions(partitions, subscription)
                 .readRows(csvFile);
     rows.forEach(EnrollCommand::checkRegionalDepotsEnabled);
+checkCoverage(site, rows);
     prepareOutput(site, rows);
     rows = enrollSites(site, rows);
     List<Report> reports = rows.stream().map(this::describeEnrollment).toList();
@@ -121,7 +124,13 @@ final class EnrollCommand extends SiteCommand {
     }
   }
 
-  /** A name can be enrolled once, so every file must be writable before anything is enrolled. */
+  private void checkCoverage(Site site, List<EnrollmentRow> rows) {
+FleetView view = site.getControlStore().getView();
+List<Subscription> newDepots = rows.stream().filter(row -> row.role().isDepot()).map(EnrollmentRow::subscription).toList();
+rows.stream().filter(row -> !row.role().isDepot()).forEach(row -> headquartersOnlyOption.checkCoverage(view, newDepots, row.name(), row.subscription()));
+}
+
+/** A name can be enrolled once, so every file must be writable before anything is enrolled. */
   private void prepareOutput(Site site, List<EnrollmentRow> rows) throws IOException {
     for (EnrollmentRow row : rows) {
       // An interrupted run can have written the file of an enrolled name.

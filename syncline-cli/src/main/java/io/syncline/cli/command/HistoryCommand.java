@@ -1,5 +1,6 @@
 package io.syncline.cli.command;
 
+import io.syncline.core.util.Text;
 import io.syncline.cli.input.KeyArgument;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
@@ -45,7 +46,10 @@ final class HistoryCommand extends ReplicaCommand {
                     new SynclineException(
                         "no replicated table is named '" + tableName + "'; 'digest' lists them"));
     RowKey key = KeyArgument.parseKey(table, keyWords);
-    WriteReports reports = new WriteReports(site, replica);
+    if (!replica.getSubscription().containsRow(table, key)) {
+throw new SynclineException(Text.format("this depot holds only the partitions %s, and the row is in another; run 'history' on a depot that holds it, or at headquarters", replica.getSubscription()));
+}
+WriteReports reports = new WriteReports(site, replica);
     List<Report> writes = reports.listRowWrites(table, key);
     boolean isComplete = reports.isLogComplete();
     reportOption.printReport(

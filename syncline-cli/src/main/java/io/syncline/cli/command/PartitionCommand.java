@@ -81,7 +81,7 @@ final class PartitionCommand {
       boolean isDepot = site.getIdentity().role().isDepot();
       Map<String, Long> deviceCountsByName =
           site.getControlStore().listSites().stream()
-              .filter(enrolled -> !enrolled.isRevoked())
+              .filter(enrolled -> !enrolled.isRevoked() && !enrolled.identity().role().isDepot())
               .flatMap(enrolled -> view.getSubscription(enrolled.identity()).getNames().stream())
               .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
       Set<String> names = new TreeSet<>(new PartitionStore(replica.getDatabase()).listNames());

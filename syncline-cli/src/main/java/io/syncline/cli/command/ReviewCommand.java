@@ -42,7 +42,8 @@ final class ReviewCommand extends ReplicaCommand {
     SiteWarnings.createViolationReview(replica).updateWarning();
     report.addField("entry_count", page.totalCount()).addField("entries", page.entries());
     reportOption.printReport(getContext(), StatusReport.addUnexaminedPeriod(report, site, replica));
-    if (page.totalCount() > limitOption.getLimit()) {
+    warnIfRegional(site, "entries");
+if (page.totalCount() > limitOption.getLimit()) {
       printWarning("only the first " + limitOption.getLimit() + " are listed; raise --limit");
     } else if (page.totalCount() > page.listedCount()) {
       printWarning(

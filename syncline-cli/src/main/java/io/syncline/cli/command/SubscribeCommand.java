@@ -36,7 +36,8 @@ final class SubscribeCommand extends SiteCommand {
   @Option(names = "--all", description = "Give it all present and future partitions.")
   boolean isAll;
 
-  @Mixin ReportOption reportOption;
+  @Mixin HeadquartersOnlyOption headquartersOnlyOption;
+@Mixin ReportOption reportOption;
 
   @Override
   void validateArguments() {
@@ -48,7 +49,10 @@ final class SubscribeCommand extends SiteCommand {
     Subscription subscription =
         new PartitionList(site.getControlStore().getView().getPartitionRecords().getNames())
             .parseSubscription(partitionNames);
-    int depotCount;
+    if (site.getControlStore().findSite(name).filter(known -> !known.identity().role().isDepot()).isPresent()) {
+headquartersOnlyOption.checkCoverage(site.getControlStore().getView(), List.of(), name, subscription);
+}
+int depotCount;
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
       depotCount =
           Futures.awaitResult(

@@ -27,7 +27,8 @@ final class ViolationsCommand extends ReplicaCommand {
         new Report()
             .addField("violation_count", violationCount)
             .addField("violations", report.describeRows()));
-    int listedCount = report.describeRows().size();
+    warnIfRegional(site, "violations");
+int listedCount = report.describeRows().size();
     if (violationCount > listedCount) {
       printWarning(
           "only the first "

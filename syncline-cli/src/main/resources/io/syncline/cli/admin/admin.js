@@ -302,6 +302,15 @@ function renderDepots() {
   ]);
 }
 
+function renderPartitions() {
+  getElement("partition-section").hidden = report.partitions.length === 0;
+  renderTable("partitions", [...report.partitions].sort((a, b) => a.holders.length - b.holders.length), [
+    ["Name", (partition) => partition.name],
+    ["Holders", (partition) => partition.holders.length, "number"],
+    ["Depots", (partition) => partition.holders.join(", ")],
+  ]);
+}
+
 function renderClockRefusals() {
   renderTable("clock-refusals", report.clock_refusal_site_ids.map(findSite), [
     ["Site", (site) => site.name],
@@ -356,7 +365,8 @@ function renderDevices() {
 
 function renderTables() {
   if (report === null) return;
-  [renderTotals, renderRounds, renderVersions, renderDepots, renderClockRefusals, renderQuarantineAndViolations,
+  [renderTotals, renderRounds, renderVersions, renderDepots, renderPartitions, renderClockRefusals,
+    renderQuarantineAndViolations,
     renderDevices].forEach((render) => render());
 }
 

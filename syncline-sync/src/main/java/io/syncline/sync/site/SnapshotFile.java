@@ -1,5 +1,6 @@
 package io.syncline.sync.site;
 
+import org.slf4j.LoggerFactory;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.clock.ClockSample;
@@ -211,15 +212,13 @@ public final class SnapshotFile {
               deviceClock -> deviceClock.checkTime(file, site.getClock(), writeTime));
       boolean isInstalled = new CorruptDatabase(site).confirmCorruption() || !site.hasDatabase();
       Subscription held = SubscriptionCopier.readSubscription(snapshot);
-      boolean isPartial = isInstalled && site.getIdentity().role().isDepot() && !held.isAll();
-      if (!isPartial) {
-        SubscriptionCopier.restrictSnapshot(
-            snapshot,
-            isInstalled
-                ? site.getSubscription()
-                : SubscriptionCopier.readSubscription(site.getDatabaseFile()).intersectWith(held),
-            site.getClock());
-      }
+      Subscription own = isInstalled ? site.getSubscription() : SubscriptionCopier.readSubscription(site.getDatabaseFile());
+boolean isDepot = site.getIdentity().role().isDepot();
+boolean isPartial = isInstalled && isDepot && !held.covers(own);
+if (isDepot && !own.covers(held)) {
+LoggerFactory.getLogger(SnapshotFile.class).warn("this depot holds only the partitions {}, and ignores the others of {} ({}); recover those at headquarters", own, file, held);
+}
+SubscriptionCopier.restrictSnapshot(snapshot, isInstalled && !isPartial ? own : own.intersectWith(held), site.getClock());
       if (!batchFiles.isEmpty()) {
         batchPublisher.accept(batchFiles);
       }
