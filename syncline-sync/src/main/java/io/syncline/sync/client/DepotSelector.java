@@ -1,5 +1,6 @@
 package io.syncline.sync.client;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.sync.control.DepotInfo;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Orders the depots that a site dials.
@@ -25,8 +27,11 @@ import java.util.concurrent.CompletableFuture;
  * also holds the partition, until its replica has left it and its batches in it are replicated.
  */
 final class DepotSelector {
+  private static final int MAX_FOREIGN_DEPOT_COUNT = 3;
+
   private final NodeServices services;
   private PartitionIdSet pendingPartitions = PartitionIdSet.SHARED;
+  private List<Address> foreignAddresses = List.of();
 
   DepotSelector(NodeServices services) {
     this.services = services;
@@ -37,6 +42,7 @@ final class DepotSelector {
     if (!services.getControl().getView().getHolders().hasRegionalDepot()) {
       return CompletableFuture.completedFuture(false);
     }
+    foreignAddresses = chooseForeignAddresses();
     return services
         .getReplica()
         .submit(DepotSelector::readPendingPartitions)
@@ -45,6 +51,29 @@ final class DepotSelector {
               pendingPartitions = partitions;
               return true;
             });
+  }
+
+  private List<Address> chooseForeignAddresses() {
+    Subscription subscription = services.getSite().getSubscription();
+    List<Address> addresses = new ArrayList<>();
+    services.getControl().getView().getDepots().stream()
+        .filter(depot -> !depot.partitions().covers(subscription))
+        .flatMap(depot -> Stream.ofNullable(depot.address()))
+        .forEach(addresses::add);
+    Collections.shuffle(addresses, new Random(services.getEnvironment().getRandom().nextLong()));
+    return addresses.stream().limit(MAX_FOREIGN_DEPOT_COUNT).toList();
+  }
+
+  /**
+   * Appends a few depots that will refuse this site. If it reaches no holder, their control records
+   * can still tell it of a new depot or a new subscription.
+   */
+  List<Address> listFailoverAddresses(List<Address> requestedDepots) {
+    return requestedDepots.isEmpty()
+        ? Stream.concat(listAddresses(requestedDepots).stream(), foreignAddresses.stream())
+            .distinct()
+            .toList()
+        : requestedDepots;
   }
 
   private static PartitionIdSet readPendingPartitions(Replica replica) {

@@ -336,7 +336,7 @@ final class DeviceScheduler implements SealThrottle.Writer, LogService.Listener 
         new Failover<>(
             services,
             () ->
-                depotSelector.listAddresses(depots).stream()
+                depotSelector.listFailoverAddresses(depots).stream()
                     .sorted(Comparator.comparing(address -> address.equals(lastAddress)))
                     .toList(),
             lastAddress == null,

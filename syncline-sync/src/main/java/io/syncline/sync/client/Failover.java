@@ -24,9 +24,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +62,13 @@ final class Failover<T> implements DepotDialer.Listener {
   private final Exchange<T> exchange;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final Map<Address, RuntimeException> failures = new LinkedHashMap<>();
+
+  /**
+   * The depots that lack a partition of the site. They explain a failure only if no other was
+   * tried.
+   */
+  private final Map<Address, RuntimeException> refusals = new LinkedHashMap<>();
+
   private final Deque<Address> remainingAddresses = new ArrayDeque<>();
   private List<Address> addresses;
   private @Nullable DepotDialer dialer;
@@ -125,7 +134,6 @@ final class Failover<T> implements DepotDialer.Listener {
   /** Reads the addresses again, because the site's partitions decide which depots can serve it. */
   void updateAddresses() {
     addresses = addressSource.get();
-    failures.keySet().retainAll(addresses);
   }
 
   /** Returns the address of the last depot that answered, or null. */
@@ -258,17 +266,29 @@ final class Failover<T> implements DepotDialer.Listener {
     failed.handshake().getLink().close();
     if (failure instanceof ReconnectException) {
       remainingAddresses.addFirst(failed.address());
+    } else if (failure instanceof ForeignPartitionException
+        && failed.handshake().getResult().isCompletedExceptionally()) {
+      recordRefusal(failed.address(), failure);
     } else {
       recordFailure(failed.address(), failure, true);
     }
-    if (failure instanceof ForeignPartitionException) {
-      updateAddresses(); // The handshake can have delivered a new subscription.
-      remainingAddresses.clear();
-      addresses.stream()
-          .filter(address -> !failures.containsKey(address))
-          .forEach(remainingAddresses::add);
-    }
     dialNextDepot();
+  }
+
+  /**
+   * The handshake can have delivered a new depot or subscription, so the pass gets the new
+   * addresses.
+   */
+  private void recordRefusal(Address address, RuntimeException refusal) {
+    refusals.put(address, refusal);
+    Set<Address> triedAddresses = new HashSet<>(addresses);
+    remainingAddresses.forEach(triedAddresses::remove);
+    triedAddresses.addAll(refusals.keySet());
+    updateAddresses();
+    remainingAddresses.clear();
+    addresses.stream()
+        .filter(next -> !triedAddresses.contains(next))
+        .forEach(remainingAddresses::add);
   }
 
   private void recordFailure(Address address, RuntimeException failure, boolean canRetryHelp) {
@@ -319,7 +339,8 @@ final class Failover<T> implements DepotDialer.Listener {
   /** Prefers a failure that says more than that a depot did not answer. */
   private RuntimeException summarizeFailures() {
     StringJoiner causes = new StringJoiner("; ").setEmptyValue("no depot address is known");
-    List<Map.Entry<Address, RuntimeException>> entries = new ArrayList<>(failures.entrySet());
+    List<Map.Entry<Address, RuntimeException>> entries =
+        new ArrayList<>((failures.isEmpty() ? refusals : failures).entrySet());
     entries.sort(Comparator.comparing(entry -> !entry.getKey().equals(getLastAddress())));
     for (Map.Entry<Address, RuntimeException> entry : entries) {
       RuntimeException failure = entry.getValue();

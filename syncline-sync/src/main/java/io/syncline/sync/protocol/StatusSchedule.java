@@ -14,6 +14,7 @@ public final class StatusSchedule {
   private final UnaryOperator<Status> completion;
   private @Nullable Status reportedStatus;
   private @Nullable Status replicaStatus;
+  private @Nullable Status previousStatus;
   private long heartbeatCount;
   private boolean isReading;
 
@@ -59,7 +60,14 @@ public final class StatusSchedule {
 
   private Optional<Status> selectIfDue(Status status) {
     SyncSettings settings = services.getSettings();
-    if (status.equals(reportedStatus)
+    // Every depot receives each report. The count of an edit in transit would make a regional
+    // depot's traffic follow the edits of other regions.
+    boolean isTransient =
+        services.getControl().getView().getHolders().hasRegionalDepot()
+            && reportedStatus != null
+            && !status.equals(previousStatus);
+    previousStatus = status;
+    if ((isTransient || status.equals(reportedStatus))
         && heartbeatCount * settings.heartbeatMillis() < settings.statusIntervalMillis()) {
       return Optional.empty();
     }
