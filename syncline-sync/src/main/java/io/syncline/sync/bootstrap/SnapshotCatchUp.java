@@ -68,18 +68,9 @@ public final class SnapshotCatchUp {
   private boolean isFirstSnapshot = true;
 
   private @Nullable ChangedRowsDownload interruptedDownload;
-  private boolean acceptsFewerPartitions;
 
   public SnapshotCatchUp(NodeServices services) {
     this.services = services;
-  }
-
-  /**
-   * Lets headquarters merge the snapshot of a regional depot. Until it has also caught up in the
-   * other partitions, it can show a part of a transaction that spans them.
-   */
-  public void acceptFewerPartitions() {
-    acceptsFewerPartitions = true;
   }
 
   /**
@@ -310,21 +301,13 @@ public final class SnapshotCatchUp {
       Link link, TransferProgress progress, Runnable clockCheck, int staleCount) {
     Path file = services.getSite().getSnapshotDownloadFile();
     ManifestRequest.Builder request =
-        ManifestRequest.newBuilder()
-            .setIsCatchUp(isFirstSnapshot)
-            .setIsFresh(staleCount > 0)
-            .setAcceptsFewerPartitions(acceptsFewerPartitions);
-    Subscription subscription =
-        services
-            .getSite()
-            .getSubscription()
-            .intersectWith(services.getControl().getView().getSubscription(link.getPeer()));
+        ManifestRequest.newBuilder().setIsCatchUp(isFirstSnapshot).setIsFresh(staleCount > 0);
     SnapshotExchange exchange = SnapshotExchange.of(link.getConnection());
     SlowDownloadDetector detector =
         new SlowDownloadDetector(services.getClock(), progress, exchange::cancelDownload);
     return services
         .getReplica()
-        .submit(replica -> replica.listSnapshotRequirements(subscription))
+        .submit(replica -> replica.listSnapshotRequirements(services.getSite().getSubscription()))
         .thenCompose(
             requirements ->
                 exchange.startDownload(
@@ -469,6 +452,20 @@ public final class SnapshotCatchUp {
                             replica, file, canDecline, isLastAttempt, isOldestDepot, clockCheck)));
   }
 
+  /** Loads and deletes {@code file}, a copy of this site's replica that has further edits. */
+  CompletableFuture<Optional<MergeResult>> loadOwnCopy(Path file, Runnable clockCheck) {
+    return loadFile(
+        file,
+        replica ->
+            mergeOrReplace(
+                replica,
+                file,
+                /* canDecline= */ false,
+                /* isLastAttempt= */ true,
+                /* isOldestDepot= */ true,
+                clockCheck));
+  }
+
   private CompletableFuture<Optional<MergeResult>> loadFile(
       Path file, Function<Replica, Optional<MergeResult>> loader) {
     return services
@@ -507,14 +504,7 @@ public final class SnapshotCatchUp {
     if (endsCorrectionWait && canDecline && !replica.getOutbox().isEmpty()) {
       return Optional.empty(); // That load holds the write lock, and an application is saving.
     }
-    Subscription snapshotSubscription = SubscriptionCopier.readSubscription(file);
-    if (!snapshotSubscription.equals(replica.getSubscription())
-        && services.getSite().getIdentity().role().isDepot()) {
-      // A depot never changes its partitions, and a replacement would remove the others.
-      SnapshotRecovery.dateCollectedEdits(
-          file, replica.getDatabase(), replica.getOutbox(), replica.getSchema().getCatalog());
-      return Optional.of(replica.mergeSnapshot(file));
-    } else if (!snapshotSubscription.equals(replica.getSubscription())) {
+    if (!SubscriptionCopier.readSubscription(file).equals(replica.getSubscription())) {
       return replaceContents(replica, file, canDecline, clockCheck);
     }
     try {

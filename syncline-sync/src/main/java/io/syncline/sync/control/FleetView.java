@@ -111,6 +111,10 @@ public final class FleetView {
     return holders.listCoveringDepots(getSubscription(credentials.getIdentity()));
   }
 
+  public boolean hasEverHadRegionalDepot() {
+    return !partitionsByDepotId.isEmpty();
+  }
+
   /** Returns all partitions unless {@code siteId} is a regional depot, which can be revoked. */
   public PartitionIdSet getDepotPartitions(int siteId) {
     return partitionsByDepotId.getOrDefault(siteId, PartitionIdSet.ALL);

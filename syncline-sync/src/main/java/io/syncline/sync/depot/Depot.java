@@ -158,6 +158,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
   CompletableFuture<Void> stop() {
     isRunning = false;
     periodicTasks.forEach(PeriodicTask::cancel);
+    gapRecovery.close();
     closeLinks();
     return CompletableFuture.allOf(
         localWriter.close(), correctionTask.close(), fullReader.close(), services.close());
@@ -394,7 +395,7 @@ final class Depot implements Gossip.Host, LogService.Listener {
     services.getApplier().setWritePauseAllowed(localWriter.isRunning() && !gossip.isIsolated());
     services.getApplier().requestStep();
     statistics.measureLog(statsPublisher::requestRun);
-    if (readiness.getUnavailableReason() == null) {
+    if (readiness.getUnavailableReason() == null && !gapRecovery.hasStagedSnapshot()) {
       correctionTask.runHeartbeat(clockMonitor.allowsRetention());
     }
     if (readiness.getUnavailableReason() == null && clockMonitor.allowsRetention()) {

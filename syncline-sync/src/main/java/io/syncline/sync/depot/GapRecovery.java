@@ -7,6 +7,7 @@ import io.syncline.storage.batch.SkippedEntries;
 import io.syncline.storage.log.StreamHead;
 import io.syncline.storage.log.StreamLog;
 import io.syncline.storage.log.VersionVector;
+import io.syncline.sync.bootstrap.RegionalCatchUp;
 import io.syncline.sync.bootstrap.SnapshotCatchUp;
 import io.syncline.sync.protocol.NodeServices;
 import io.syncline.sync.runtime.Futures;
@@ -31,10 +32,23 @@ final class GapRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(GapRecovery.class);
   private static final int RETRY_HEARTBEAT_COUNT = 5;
 
+  /**
+   * A link that lasts this long after a snapshot has announced what its depot had accepted by then.
+   */
+  private static final int ANNOUNCEMENT_HEARTBEAT_COUNT = 16;
+
+  private static final String STAGED_PROBLEM =
+      "headquarters has loaded snapshots of regional depots, and shows their rows once it has caught up with every depot; start the unreachable depots, or revoke those that are lost";
+
   private final NodeServices services;
   private final Gossip gossip;
   private final Supplier<CompletableFuture<Runnable>> sealPreparation;
   private final Runnable truncationListener;
+  private final RegionalCatchUp regionalCatchUp;
+
+  /** The time up to which the log must be complete before the staged snapshots are loaded. */
+  private long requiredCompleteMillis;
+
   private boolean isWorking;
   private boolean isSkippedEntryCheckDue;
   private boolean mayHaveSkippedEntries;
@@ -56,6 +70,7 @@ final class GapRecovery {
     this.services = services;
     this.gossip = gossip;
     this.truncationListener = truncationListener;
+    regionalCatchUp = new RegionalCatchUp(services);
   }
 
   void runHeartbeat() {
@@ -64,6 +79,10 @@ final class GapRecovery {
       readSkippedEntries();
     }
     fillGaps();
+  }
+
+  void close() {
+    regionalCatchUp.close();
   }
 
   /** Returns why the last snapshot could not be loaded, while a gap remains. */
@@ -96,6 +115,18 @@ final class GapRecovery {
   /** Call when a head has moved back. */
   void expectGaps() {
     isLogBehindReplica = true;
+    requireCompleteLog();
+  }
+
+  /** Returns whether the log has skipped entries that {@code data.db} has yet to receive. */
+  boolean hasStagedSnapshot() {
+    return !regionalCatchUp.getStagedVector().isEmpty();
+  }
+
+  private void requireCompleteLog() {
+    requiredCompleteMillis =
+        gossip.getAgreedMillis()
+            + ANNOUNCEMENT_HEARTBEAT_COUNT * services.getSettings().heartbeatMillis();
   }
 
   void fillGaps() {
@@ -109,6 +140,15 @@ final class GapRecovery {
     } else if (!gaps.isEmpty()) {
       expectGaps();
       runTask(loadSnapshot(gaps.get(attemptCount++ % gaps.size())));
+    } else if (hasStagedSnapshot()) {
+      problem = STAGED_PROBLEM;
+      if (gossip.computeCompleteMillis() >= requiredCompleteMillis) {
+        runTask(
+            sealPreparation
+                .get()
+                .thenCompose(regionalCatchUp::loadStagedCopy)
+                .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector())));
+      }
     } else if (mayHaveSkippedEntries && gossip.isCaughtUp() && !gossip.getSessions().isEmpty()) {
       runTask(recoverSkippedEntries());
     } else {
@@ -158,7 +198,8 @@ final class GapRecovery {
    * as a snapshot; an isolated partition waits, since its peers may have those ranges.
    */
   private VersionVector findSkippedOffsets(List<FetchScheduler.Gap> gaps) {
-    VersionVector applied = services.getApplier().getApplied();
+    VersionVector applied = services.getApplier().getApplied().createCopy();
+    applied.advanceTo(regionalCatchUp.getStagedVector());
     VersionVector skipped = new VersionVector();
     gaps.stream()
         .filter(gap -> gap.logStartOffset() <= applied.getOffset(gap.streamId()))
@@ -206,21 +247,26 @@ final class GapRecovery {
   private CompletableFuture<Boolean> loadSnapshot(FetchScheduler.Gap gap) {
     GossipSession source = selectSource(gap);
     Link link = source.getLink();
-    SnapshotCatchUp catchUp = new SnapshotCatchUp(services);
-    if (!coversThisDepot(source)) {
-      if (services.getSiteId() != SiteIdentity.HEADQUARTERS_SITE_ID) {
-        return CompletableFuture.failedFuture(
-            new SynclineException(
-                Text.format(
-                    "%s has the missing entries but not every partition of this depot; headquarters sends them once it is connected and has them",
-                    link.getPeer().name())));
-      }
-      catchUp.acceptFewerPartitions();
+    if (!coversThisDepot(source) && services.getSiteId() != SiteIdentity.HEADQUARTERS_SITE_ID) {
+      return CompletableFuture.failedFuture(
+          new SynclineException(
+              Text.format(
+                  "%s has the missing entries but not every partition of this depot; headquarters sends them once it is connected and has them",
+                  link.getPeer().name())));
     }
+
     LOGGER.info("loading a snapshot from {}: this depot is behind its retention", link.getPeer());
     return sealPreparation
         .get()
-        .thenCompose(clockCheck -> catchUp.loadSnapshot(link, TransferProgress.NONE, clockCheck))
+        .thenCompose(
+            clockCheck ->
+                coversThisDepot(source)
+                    ? new SnapshotCatchUp(services)
+                        .loadSnapshot(link, TransferProgress.NONE, clockCheck)
+                        .thenAccept(unused -> {})
+                    : regionalCatchUp
+                        .stageSnapshot(link, clockCheck)
+                        .thenRun(this::requireCompleteLog))
         .thenCompose(unused -> services.getApplier().awaitApplied(new VersionVector()))
         .exceptionallyCompose(
             failure ->

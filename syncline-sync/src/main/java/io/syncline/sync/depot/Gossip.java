@@ -308,9 +308,13 @@ final class Gossip implements NeighborDialer.Network {
                 heads, offsetsByPeer.values(), Math.max(minPeerCount, peerCount) + 1));
   }
 
+  long getAgreedMillis() {
+    return clockMonitor.getAgreedClock().getEpochMillis();
+  }
+
   /** Returns the time before which the log has every entry that any depot accepted, or 0. */
   long computeCompleteMillis() {
-    long nowMillis = clockMonitor.getAgreedClock().getEpochMillis();
+    long nowMillis = getAgreedMillis();
     VersionVector heads = services.getLog().getHeads();
     for (GossipSession session : listDistinctSessions()) {
       int depotId = session.getDepotId();
@@ -424,9 +428,7 @@ final class Gossip implements NeighborDialer.Network {
   }
 
   void dateSiteRecord(int siteId, SiteRecord.Builder item) {
-    item.setSiteId(siteId)
-        .setDepotId(services.getSiteId())
-        .setEpochMillis(clockMonitor.getAgreedClock().getEpochMillis());
+    item.setSiteId(siteId).setDepotId(services.getSiteId()).setEpochMillis(getAgreedMillis());
   }
 
   /** Spreads a site's status, and in the same commit the round that it ends, if any. */

@@ -1,6 +1,5 @@
 package io.syncline.sync.depot;
 
-import java.util.function.Function;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.batch.BatchHeader;
@@ -15,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Puts the unsent batches of a device's snapshot file into a depot's log, from which other sites
@@ -35,21 +35,39 @@ public final class RecoveredBatches {
     OwnStreams streams =
         new OwnStreams(site.getCredentials(), new SecureRandom(), SyncSettings.DEFAULT);
     BatchChecker checker = new BatchChecker(site.getControlStore(), site.getClock());
-// A refusal of any batch, such as one of another partition, must precede the first append.
-List<BatchHeader> headers = batchFiles.stream().map(file -> readBatch(file, encoded -> checker.checkBatch(encoded, Batch.decode(encoded).header().siteId(), null))).toList();
-try (StreamLog log = site.openLog()) {
-for (int index = 0; index < headers.size(); index++) {
-BatchHeader header = headers.get(index);
-readBatch(batchFiles.get(index), encoded -> log.callInTransaction(() -> streams.appendBatches(log, List.of(new OwnStreams.CheckedBatch(header, encoded)))));
-}
-}
-}
+    // A refusal of any batch, such as one of another partition, must precede the first append.
+    List<BatchHeader> headers =
+        batchFiles.stream()
+            .map(
+                file ->
+                    readBatch(
+                        file,
+                        encoded ->
+                            checker.checkBatch(
+                                encoded, Batch.decode(encoded).header().siteId(), null)))
+            .toList();
+    try (StreamLog log = site.openLog()) {
+      for (int index = 0; index < headers.size(); index++) {
+        BatchHeader header = headers.get(index);
+        readBatch(
+            batchFiles.get(index),
+            encoded ->
+                log.callInTransaction(
+                    () ->
+                        streams.appendBatches(
+                            log, List.of(new OwnStreams.CheckedBatch(header, encoded)))));
+      }
+    }
+  }
 
-private static <T> T readBatch(Path file, Function<ByteSource, T> reader) {
-try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-return reader.apply(ByteSource.of(input.length(), (offset, length) -> readRange(input, offset, length)));
-} catch (IOException e) { throw FileFailures.describeFailure("read", file, e); }
-}
+  private static <T> T readBatch(Path file, Function<ByteSource, T> reader) {
+    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+      return reader.apply(
+          ByteSource.of(input.length(), (offset, length) -> readRange(input, offset, length)));
+    } catch (IOException e) {
+      throw FileFailures.describeFailure("read", file, e);
+    }
+  }
 
   private static byte[] readRange(RandomAccessFile input, long offset, int length) {
     try {

@@ -1,7 +1,7 @@
 package io.syncline.sync.site;
 
-import io.syncline.core.partition.Partitions;
 import io.syncline.core.SynclineException;
+import io.syncline.core.partition.Partitions;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.SnapshotCombiner;
@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The snapshots of subscribed sites that {@code recover} stores for a depot without a usable
- * {@code data.db}, until together they have every partition of the depot. Every method blocks.
+ * The snapshots of subscribed sites that {@code recover} stores for a depot without a usable {@code
+ * data.db}, until together they have every partition of the depot. Every method blocks.
  */
 final class PartialSnapshots {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartialSnapshots.class);
@@ -47,13 +47,13 @@ final class PartialSnapshots {
       List<Path> files = DurableFiles.listDirectory(directory);
       Set<String> missingNames =
           new TreeSet<>(site.getControlStore().refreshView().getPartitionRecords().getNames());
-missingNames.removeIf(name -> !site.getSubscription().contains(Partitions.computeId(name)));
+      missingNames.removeIf(name -> !site.getSubscription().contains(Partitions.computeId(name)));
       files.forEach(
           file ->
               SubscriptionCopier.readSubscription(file).getNames().forEach(missingNames::remove));
       if (missingNames.isEmpty() || allowsMissingPartitions) {
         combineSnapshots(files, replacement.getScratchDirectory(), snapshotFile);
-SubscriptionCopier.restrictSnapshot(snapshotFile, site.getSubscription(), site.getClock());
+        SubscriptionCopier.restrictSnapshot(snapshotFile, site.getSubscription(), site.getClock());
         if (!missingNames.isEmpty()) {
           LOGGER.warn(
               "no snapshot has the partitions {}; they keep only the edits that log.db retains, and their other rows are lost",

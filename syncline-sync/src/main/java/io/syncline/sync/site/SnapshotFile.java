@@ -1,6 +1,5 @@
 package io.syncline.sync.site;
 
-import org.slf4j.LoggerFactory;
 import io.syncline.core.SynclineException;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.clock.ClockSample;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A snapshot with the fleet's control records and no private key, for joining without a depot. */
 public final class SnapshotFile {
@@ -212,13 +212,22 @@ public final class SnapshotFile {
               deviceClock -> deviceClock.checkTime(file, site.getClock(), writeTime));
       boolean isInstalled = new CorruptDatabase(site).confirmCorruption() || !site.hasDatabase();
       Subscription held = SubscriptionCopier.readSubscription(snapshot);
-      Subscription own = isInstalled ? site.getSubscription() : SubscriptionCopier.readSubscription(site.getDatabaseFile());
-boolean isDepot = site.getIdentity().role().isDepot();
-boolean isPartial = isInstalled && isDepot && !held.covers(own);
-if (isDepot && !own.covers(held)) {
-LoggerFactory.getLogger(SnapshotFile.class).warn("this depot holds only the partitions {}, and ignores the others of {} ({}); recover those at headquarters", own, file, held);
-}
-SubscriptionCopier.restrictSnapshot(snapshot, isInstalled && !isPartial ? own : own.intersectWith(held), site.getClock());
+      Subscription own =
+          isInstalled
+              ? site.getSubscription()
+              : SubscriptionCopier.readSubscription(site.getDatabaseFile());
+      boolean isDepot = site.getIdentity().role().isDepot();
+      boolean isPartial = isInstalled && isDepot && !held.covers(own);
+      if (isDepot && !own.covers(held)) {
+        LoggerFactory.getLogger(SnapshotFile.class)
+            .warn(
+                "this depot holds only the partitions {}, and ignores the others of {} ({}); recover those at headquarters",
+                own,
+                file,
+                held);
+      }
+      SubscriptionCopier.restrictSnapshot(
+          snapshot, isInstalled && !isPartial ? own : own.intersectWith(held), site.getClock());
       if (!batchFiles.isEmpty()) {
         batchPublisher.accept(batchFiles);
       }
