@@ -1,8 +1,8 @@
 package io.syncline.cli.admin;
 
-import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.cli.report.QuarantineReports;
 import io.syncline.cli.report.SiteNames;
 import io.syncline.core.time.Clock;
@@ -66,7 +66,8 @@ public final class DepotAdminSource implements AdminSource {
           new QuarantineReports(site, replica).listGroupsWithoutRowData(),
           new UnverifiedBatches(replica.getDatabase())
               .listAuthorIds().stream().map(new SiteNames(site)::getName).toList(),
-          FleetMember.readMembers(site), PartitionCoverage.listPartitions(site.getControlStore().getView()),
+          FleetMember.readMembers(site),
+          PartitionCoverage.listPartitions(site.getControlStore().getView()),
           violations,
           violations == null || violationMonitor.isPending());
     }

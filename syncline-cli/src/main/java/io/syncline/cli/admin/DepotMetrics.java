@@ -29,8 +29,9 @@ final class DepotMetrics {
       registerMultiGauge("peer.lag.entries", "Log entries that a linked depot lacks");
   private final MultiGauge devicesByVersion =
       registerMultiGauge("fleet.devices", "Unrevoked devices by schema version");
-  private final MultiGauge partitionHolders = registerMultiGauge("partition.holders", "Depots that hold a partition, if some are regional");
-private final MultiGauge roundDuration =
+  private final MultiGauge partitionHolders =
+      registerMultiGauge("partition.holders", "Depots that hold a partition, if some are regional");
+  private final MultiGauge roundDuration =
       registerMultiGauge(
           "recent.sync.duration.seconds", "Duration of the latest rounds served here");
   private final MultiGauge health =
@@ -64,9 +65,12 @@ private final MultiGauge roundDuration =
     replaceRows(devicesByVersion, "schema_version", observation.countDevicesByVersion());
     replaceRows(roundDuration, "percentile", computeRoundPercentiles());
     Map<String, Number> holdersByPartition = new TreeMap<>();
-observation.partitions().forEach(partition -> holdersByPartition.put(partition.name(), partition.holderNames().size()));
-replaceRows(partitionHolders, "partition", holdersByPartition);
-Map<String, Number> failuresByCheck = new TreeMap<>();
+    observation
+        .partitions()
+        .forEach(
+            partition -> holdersByPartition.put(partition.name(), partition.holderNames().size()));
+    replaceRows(partitionHolders, "partition", holdersByPartition);
+    Map<String, Number> failuresByCheck = new TreeMap<>();
     FleetHealth.listChecks(observation)
         .forEach(check -> failuresByCheck.put(check.name(), check.count()));
     if (observation.countViolations() == null) {

@@ -1,8 +1,8 @@
 package io.syncline.cli.admin;
 
-import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.storage.capture.Violations;
 import io.syncline.storage.feed.FeedStatus;
 import io.syncline.storage.inspect.ReplicaStatus;
@@ -37,7 +37,9 @@ record DepotObservation(
     List<FeedStatus> feeds,
     List<Report> quarantineGroups,
     List<String> unverifiedAuthors,
-    List<FleetMember> members, List<PartitionCoverage> partitions, ViolationMonitor.@Nullable Result violations,
+    List<FleetMember> members,
+    List<PartitionCoverage> partitions,
+    ViolationMonitor.@Nullable Result violations,
     boolean isViolationCheckPending) {
   private static final Duration STALE_AGE = Duration.ofDays(1);
   private static final List<Duration> SYNC_AGE_BOUNDS =
@@ -182,7 +184,8 @@ record DepotObservation(
                         describePeer(peer)
                             .addField("is_unreachable", unreachableNames.contains(peer.name())))
                 .toList())
-        .addField("partitions", partitions.stream().map(PartitionCoverage::createReport).toList()).addField(
+        .addField("partitions", partitions.stream().map(PartitionCoverage::createReport).toList())
+        .addField(
             "sync_times",
             new SyncTimes(query.rounds(), time, members).createReport(histories.stream()))
         .addField("sites", listedSites.stream().map(DepotObservation::describeSite).toList());

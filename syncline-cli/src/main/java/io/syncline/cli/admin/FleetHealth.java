@@ -1,8 +1,8 @@
 package io.syncline.cli.admin;
 
-import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.core.util.Text;
 import io.syncline.sync.depot.DepotStats;
 import io.syncline.sync.depot.SiteStatus;
@@ -76,8 +76,12 @@ final class FleetHealth {
             "Depots that cannot sync or merge",
             "In the depot's directory, run 'syncline status .' and follow its message.",
             listProblems(others, true)),
-        new Check("under_replicated_partitions", "Partitions with fewer than three holders", "Enroll and start further depots that hold them. Headquarters counts as one holder.", PartitionCoverage.listUnderReplicatedNames(observation.partitions())),
-new Check(
+        new Check(
+            "under_replicated_partitions",
+            "Partitions with fewer than three holders",
+            "Enroll and start further depots that hold them. Headquarters counts as one holder.",
+            PartitionCoverage.listUnderReplicatedNames(observation.partitions())),
+        new Check(
             "pinned_depots",
             "Pinned depots that hold edits back",
             "In the depot's directory, run 'syncline unpin .' once its application supports the new schema.",

@@ -59,7 +59,8 @@ final class ConflictsCommand extends ReplicaCommand {
       List<Report> writes = new WriteReports(site, replica).listLostWrites(name);
       reportOption.printReport(
           getContext(), createReport(new Report(), name, writes.size(), writes::forEach));
-warnIfRegional(site, "writes"); }
+      warnIfRegional(site, "writes");
+    }
     return ExitCode.DONE;
   }
 

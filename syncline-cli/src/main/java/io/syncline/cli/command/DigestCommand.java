@@ -32,7 +32,7 @@ final class DigestCommand extends ReplicaCommand {
   @Override
   int runOnReplica(Site site, Replica replica) {
     warnIfRegional(site, "rows");
-return depot == null ? printDigest(replica.computeDigest()) : compareWithDepot(site, depot);
+    return depot == null ? printDigest(replica.computeDigest()) : compareWithDepot(site, depot);
   }
 
   private int printDigest(Digest digest) {

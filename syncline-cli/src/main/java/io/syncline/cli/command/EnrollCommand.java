@@ -1,6 +1,5 @@
 package io.syncline.cli.command;
 
-import io.syncline.sync.control.FleetView;
 import io.syncline.cli.input.EnrollmentCsv;
 import io.syncline.cli.input.EnrollmentRow;
 import io.syncline.cli.input.PartitionList;
@@ -12,6 +11,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.partition.Subscription;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.CredentialsFile;
+import io.syncline.sync.control.FleetView;
 import io.syncline.sync.enrollment.EnrollmentRequest;
 import io.syncline.sync.files.DurableFiles;
 import io.syncline.sync.runtime.Address;
@@ -74,7 +74,7 @@ final class EnrollCommand extends SiteCommand {
   Path output;
 
   @Mixin HeadquartersOnlyOption headquartersOnlyOption;
-@Mixin ReportOption reportOption;
+  @Mixin ReportOption reportOption;
 
   @Override
   void validateArguments() {
@@ -94,7 +94,7 @@ final class EnrollCommand extends SiteCommand {
                 .setPartitions(partitions, subscription)
                 .readRows(csvFile);
     rows.forEach(EnrollCommand::checkRegionalDepotsEnabled);
-checkCoverage(site, rows);
+    checkCoverage(site, rows);
     prepareOutput(site, rows);
     rows = enrollSites(site, rows);
     List<Report> reports = rows.stream().map(this::describeEnrollment).toList();
@@ -125,12 +125,18 @@ checkCoverage(site, rows);
   }
 
   private void checkCoverage(Site site, List<EnrollmentRow> rows) {
-FleetView view = site.getControlStore().getView();
-List<Subscription> newDepots = rows.stream().filter(row -> row.role().isDepot()).map(EnrollmentRow::subscription).toList();
-rows.stream().filter(row -> !row.role().isDepot()).forEach(row -> headquartersOnlyOption.checkCoverage(view, newDepots, row.name(), row.subscription()));
-}
+    FleetView view = site.getControlStore().getView();
+    List<Subscription> newDepots =
+        rows.stream().filter(row -> row.role().isDepot()).map(EnrollmentRow::subscription).toList();
+    rows.stream()
+        .filter(row -> !row.role().isDepot())
+        .forEach(
+            row ->
+                headquartersOnlyOption.checkCoverage(
+                    view, newDepots, row.name(), row.subscription()));
+  }
 
-/** A name can be enrolled once, so every file must be writable before anything is enrolled. */
+  /** A name can be enrolled once, so every file must be writable before anything is enrolled. */
   private void prepareOutput(Site site, List<EnrollmentRow> rows) throws IOException {
     for (EnrollmentRow row : rows) {
       // An interrupted run can have written the file of an enrolled name.

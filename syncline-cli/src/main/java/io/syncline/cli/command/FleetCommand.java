@@ -1,11 +1,11 @@
 package io.syncline.cli.command;
 
-import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.cli.input.TimeArgument;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.QuarantinedBatchStore;
@@ -72,18 +72,26 @@ final class FleetCommand extends SiteCommand {
                         ? member.createReport()
                         : member.createSummary(site.getControlStore().getView().isPartitioned()))
             .toList();
-    List<PartitionCoverage> partitions = PartitionCoverage.listPartitions(site.getControlStore().getView());
-Report report = new Report().addField("not_synced_since", cutoff)
+    List<PartitionCoverage> partitions =
+        PartitionCoverage.listPartitions(site.getControlStore().getView());
+    Report report =
+        new Report()
+            .addField("not_synced_since", cutoff)
             .addField("site_count", sites.size())
             .addField(
                 "feature_level", site.getControlStore().getView().getFeatureLevel().getNumber())
             .addField("outdated_sites", FleetStatus.listOutdatedSiteNames(site))
             .addField("violation_count", countsViolations ? countViolations(site) : null)
             .addField("sites", sites);
-if (!partitions.isEmpty()) { report.addField("partitions", partitions.stream().map(PartitionCoverage::createReport).toList()); }
-reportOption.printReport(getContext(), report);
-PartitionCoverage.findWarning(partitions).ifPresent(this::printWarning);
-if (countsViolations || cutoff != null) { warnIfRegional(site, "violations and held edits"); }
+    if (!partitions.isEmpty()) {
+      report.addField(
+          "partitions", partitions.stream().map(PartitionCoverage::createReport).toList());
+    }
+    reportOption.printReport(getContext(), report);
+    PartitionCoverage.findWarning(partitions).ifPresent(this::printWarning);
+    if (countsViolations || cutoff != null) {
+      warnIfRegional(site, "violations and held edits");
+    }
     DiskSpace.findWarning(site)
         .ifPresent(warning -> printWarning(warning + ". Until then this list is not updated"));
     if (cutoff != null && site.hasDatabase()) {

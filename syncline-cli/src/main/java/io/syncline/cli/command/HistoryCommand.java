@@ -1,6 +1,5 @@
 package io.syncline.cli.command;
 
-import io.syncline.core.util.Text;
 import io.syncline.cli.input.KeyArgument;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.process.ExitCode;
@@ -9,6 +8,7 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.row.KeyVersions;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
 import io.syncline.sync.site.Site;
 import java.util.List;
@@ -47,9 +47,12 @@ final class HistoryCommand extends ReplicaCommand {
                         "no replicated table is named '" + tableName + "'; 'digest' lists them"));
     RowKey key = KeyArgument.parseKey(table, keyWords);
     if (!replica.getSubscription().containsRow(table, key)) {
-throw new SynclineException(Text.format("this depot holds only the partitions %s, and the row is in another; run 'history' on a depot that holds it, or at headquarters", replica.getSubscription()));
-}
-WriteReports reports = new WriteReports(site, replica);
+      throw new SynclineException(
+          Text.format(
+              "this depot holds only the partitions %s, and the row is in another; run 'history' on a depot that holds it, or at headquarters",
+              replica.getSubscription()));
+    }
+    WriteReports reports = new WriteReports(site, replica);
     List<Report> writes = reports.listRowWrites(table, key);
     boolean isComplete = reports.isLogComplete();
     reportOption.printReport(

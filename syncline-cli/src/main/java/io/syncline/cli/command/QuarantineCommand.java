@@ -86,7 +86,7 @@ final class QuarantineCommand extends ReplicaCommand {
     }
     addContents(report, site, replica);
     reportOption.printReport(getContext(), report);
-warnIfRegional(site, "held edits and dropped values");
+    warnIfRegional(site, "held edits and dropped values");
     if (isReplayDue) {
       checkReplayed(replica);
     }

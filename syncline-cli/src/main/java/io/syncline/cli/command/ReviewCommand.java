@@ -43,7 +43,7 @@ final class ReviewCommand extends ReplicaCommand {
     report.addField("entry_count", page.totalCount()).addField("entries", page.entries());
     reportOption.printReport(getContext(), StatusReport.addUnexaminedPeriod(report, site, replica));
     warnIfRegional(site, "entries");
-if (page.totalCount() > limitOption.getLimit()) {
+    if (page.totalCount() > limitOption.getLimit()) {
       printWarning("only the first " + limitOption.getLimit() + " are listed; raise --limit");
     } else if (page.totalCount() > page.listedCount()) {
       printWarning(

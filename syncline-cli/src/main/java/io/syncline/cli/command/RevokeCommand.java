@@ -1,10 +1,10 @@
 package io.syncline.cli.command;
 
-import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.cli.output.Report;
 import io.syncline.cli.output.TextFormat;
 import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.report.FleetMember;
+import io.syncline.cli.report.PartitionCoverage;
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.storage.Replica;
@@ -65,10 +65,16 @@ final class RevokeCommand extends SiteCommand {
       printWarning(
           "only headquarters has the revocation: no other depot confirmed it. Run 'serve' on headquarters so that they receive it, and back headquarters up");
     }
-    if (site.getControlStore().listSites().stream().map(EnrolledSite::identity).anyMatch(this::isSelectedDepot)) {
-PartitionCoverage.findWarning(PartitionCoverage.listPartitions(site.getControlStore().getView())).ifPresent(this::printWarning);
-if (!isKeyDestroyed) {
-      warnOfMissingBases(site); } }
+    if (site.getControlStore().listSites().stream()
+        .map(EnrolledSite::identity)
+        .anyMatch(this::isSelectedDepot)) {
+      PartitionCoverage.findWarning(
+              PartitionCoverage.listPartitions(site.getControlStore().getView()))
+          .ifPresent(this::printWarning);
+      if (!isKeyDestroyed) {
+        warnOfMissingBases(site);
+      }
+    }
     return ExitCode.DONE;
   }
 
@@ -76,7 +82,7 @@ if (!isKeyDestroyed) {
    * Names the devices whose rebuild would raise their pin. A failure does not undo the revocation.
    */
   private void warnOfMissingBases(Site site) {
-    
+
     try (Replica replica = site.openReplica()) {
       MigrationBases bases = new MigrationBases(site);
       int fleetVersion = site.getControlStore().getView().getSchemaVersion();

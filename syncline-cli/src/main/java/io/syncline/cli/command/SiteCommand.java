@@ -43,12 +43,15 @@ abstract class SiteCommand extends BaseCommand {
   }
 
   /** Keeps the report of a regional depot from passing for that of the whole fleet. */
-final void warnIfRegional(Site site, String subject) {
-if (site.getIdentity().role().isDepot() && !site.getSubscription().isAll()) {
-printWarning(Text.format("this depot knows only the %s of the shared tables and the partitions %s; headquarters has the others", subject, site.getSubscription()));
-}
-}
+  final void warnIfRegional(Site site, String subject) {
+    if (site.getIdentity().role().isDepot() && !site.getSubscription().isAll()) {
+      printWarning(
+          Text.format(
+              "this depot knows only the %s of the shared tables and the partitions %s; headquarters has the others",
+              subject, site.getSubscription()));
+    }
+  }
 
-/** Returns an {@code ExitCode}. */
+  /** Returns an {@code ExitCode}. */
   abstract int runOnSite(Site site) throws Exception;
 }

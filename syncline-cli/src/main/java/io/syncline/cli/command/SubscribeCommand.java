@@ -37,7 +37,7 @@ final class SubscribeCommand extends SiteCommand {
   boolean isAll;
 
   @Mixin HeadquartersOnlyOption headquartersOnlyOption;
-@Mixin ReportOption reportOption;
+  @Mixin ReportOption reportOption;
 
   @Override
   void validateArguments() {
@@ -49,10 +49,14 @@ final class SubscribeCommand extends SiteCommand {
     Subscription subscription =
         new PartitionList(site.getControlStore().getView().getPartitionRecords().getNames())
             .parseSubscription(partitionNames);
-    if (site.getControlStore().findSite(name).filter(known -> !known.identity().role().isDepot()).isPresent()) {
-headquartersOnlyOption.checkCoverage(site.getControlStore().getView(), List.of(), name, subscription);
-}
-int depotCount;
+    if (site.getControlStore()
+        .findSite(name)
+        .filter(known -> !known.identity().role().isDepot())
+        .isPresent()) {
+      headquartersOnlyOption.checkCoverage(
+          site.getControlStore().getView(), List.of(), name, subscription);
+    }
+    int depotCount;
     try (NodeRuntime runtime = new NodeRuntime(getContext())) {
       depotCount =
           Futures.awaitResult(

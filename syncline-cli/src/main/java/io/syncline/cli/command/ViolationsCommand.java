@@ -28,7 +28,7 @@ final class ViolationsCommand extends ReplicaCommand {
             .addField("violation_count", violationCount)
             .addField("violations", report.describeRows()));
     warnIfRegional(site, "violations");
-int listedCount = report.describeRows().size();
+    int listedCount = report.describeRows().size();
     if (violationCount > listedCount) {
       printWarning(
           "only the first "

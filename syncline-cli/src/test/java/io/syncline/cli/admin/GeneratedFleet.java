@@ -75,7 +75,9 @@ final class GeneratedFleet implements AdminSource {
                 createGroup("predecessor", 14, "laptop-0912", 37),
                 createGroup("dropped", 13, "laptop-2207", 212)),
             List.of(),
-            members, List.of(), new ViolationMonitor.Result(
+            members,
+            List.of(),
+            new ViolationMonitor.Result(
                 Instant.ofEpochMilli(NOW_MILLIS - 8000),
                 List.of(
                     new Violations.ConstraintCount(Violation.Kind.UNIQUE, "meter", "serial", 2),

@@ -38,7 +38,10 @@ class ViolationMonitorTest {
             List.of(),
             List.of(),
             List.of(),
-            List.of(), List.of(), monitor.pollResult(), false);
+            List.of(),
+            List.of(),
+            monitor.pollResult(),
+            false);
     assertThat(observation.countViolations()).isNull();
     assertThat(FleetHealth.listChecks(observation))
         .flatMap(FleetHealth.Check::subjects)

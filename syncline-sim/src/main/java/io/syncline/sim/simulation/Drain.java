@@ -57,6 +57,9 @@ final class Drain {
       if (obstacle == null) {
         return;
       }
+      if (injector.isRegional() && passIndex >= FIRST_DECISION_PASS_INDEX) {
+        new LostPartSkipper(fleet, recorder, injector.getMembers()).skipLostParts();
+      }
       if (truncatesLogs && passIndex >= FIRST_DECISION_PASS_INDEX) {
         injector.getMembers().stream()
             .filter(site -> site.isRunning() && site.hasReplica())

@@ -70,6 +70,23 @@ class SimulatorTest {
 
   @Test
   @Tag("full")
+  void keepsEveryPromiseAndInvariantWithRegionalDepots() {
+    Simulator regional = new Simulator(directory.resolve("regional"), null, true, true);
+
+    List<RunResult> results =
+        LongStream.rangeClosed(1, 8).parallel().mapToObj(regional::runSeed).toList();
+
+    assertThat(results)
+        .allSatisfy(
+            result -> assertThat(result.violations()).as("seed=%d", result.seed()).isEmpty());
+    for (String name :
+        List.of("sessions refused by a foreign depot", "isolated rounds at a regional depot")) {
+      assertThat(results).as(name).anyMatch(result -> result.counters().getOrDefault(name, 0L) > 0);
+    }
+  }
+
+  @Test
+  @Tag("full")
   void keepsEveryPromiseAndReachesRareFaults() {
     List<RunResult> results =
         LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(simulator::runSeed).toList();

@@ -22,6 +22,8 @@ import java.util.TreeMap;
  * @param finalObservations one for each unrevoked site, after the faults have stopped
  * @param editTimes by edit id, the timestamp of its marker on the final replicas
  * @param retainedEditIds edits that a surviving disk committed, acknowledged or showed as a depot
+ * @param skippedEditIds edits that no surviving disk had when an operator skipped their author's
+ *     missing batch
  * @param copiedEditIds edits that were unsent in a restored or cloned disk image; each copy can
  *     seal them with its own timestamp
  * @param observedErrorEditIds edits made under a clock error that a depot measured
@@ -43,6 +45,7 @@ public record History(
     List<Observation> finalObservations,
     Map<Integer, EditTime> editTimes,
     BitSet retainedEditIds,
+    BitSet skippedEditIds,
     BitSet copiedEditIds,
     BitSet observedErrorEditIds,
     Set<String> clockFaultHosts,
@@ -64,6 +67,7 @@ public record History(
         new ArrayList<>(),
         new ArrayList<>(),
         new HashMap<>(),
+        new BitSet(),
         new BitSet(),
         new BitSet(),
         new BitSet(),

@@ -19,6 +19,7 @@ final class TransactionVisibilityChecker implements PromiseChecker {
       for (Observation observation : history.observations()) {
         if (observation.editIds().intersects(editIds)) {
           BitSet missingEditIds = observation.findMissingEdits(transaction.after().ownEditIds());
+          missingEditIds.andNot(history.skippedEditIds());
           if (!missingEditIds.isEmpty()) {
             throw new ViolationException(
                 Text.format(

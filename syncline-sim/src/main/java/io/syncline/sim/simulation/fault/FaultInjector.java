@@ -63,6 +63,10 @@ public final class FaultInjector {
     return change;
   }
 
+  public boolean isRegional() {
+    return context.isRegional;
+  }
+
   public boolean isMember(SimulatedSite site) {
     return context.isMember(site);
   }
