@@ -18,6 +18,7 @@ def join_site(fleet: Fleet, site: str, *arguments: object) -> None:
 
 
 def add_regional_depot(fleet: Fleet, site: str, partitions: str) -> None:
+    fleet.waits_for_links = False  # The depots' logs stay different.
     enroll_site(fleet, site, "--role", "depot", "--partitions", partitions)
     join_site(fleet, site)
     fleet.addresses[site] = get_free_address()

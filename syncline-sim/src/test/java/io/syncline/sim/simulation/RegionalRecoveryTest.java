@@ -2,6 +2,7 @@ package io.syncline.sim.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.util.Text;
 import io.syncline.sim.simulation.fleet.SimulatedSite;
 import io.syncline.sim.simulation.fleet.SiteListener;
 import io.syncline.storage.conflict.CompletenessWatermark;
@@ -142,8 +143,9 @@ class RegionalRecoveryTest extends RegionalFleetTestBase {
   private void commitMarkers(SimulatedSite site, String region, int id) {
     commitSql(
         site,
-        "INSERT INTO marker VALUES ('%s', %d); INSERT INTO shared_marker VALUES (%2$d)"
-            .formatted(region, id));
+        Text.format(
+            "INSERT INTO marker VALUES ('%s', %d); INSERT INTO shared_marker VALUES (%2$d)",
+            region, id));
   }
 
   private Path writeHeadquartersImage() {
