@@ -7,7 +7,6 @@ import io.syncline.storage.Replica;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.conflict.DeliveryTimes;
 import io.syncline.storage.log.VersionVector;
-import io.syncline.sync.control.PartitionIdSet;
 import io.syncline.sync.protocol.wire.Push;
 import io.syncline.sync.protocol.wire.Receipt;
 import io.syncline.sync.protocol.wire.Upload;
@@ -96,13 +95,18 @@ public final class PushSender {
       StorageWorker<Replica> replica,
       OutboundHandshake.Agreement agreement,
       Target target) {
-    PushSender sender = new PushSender(services, replica,
-        VectorCodec.applyDifference(agreement.peerVector(), agreement.welcome().getReceiptHeads()),
-        agreement.welcome().getUploadsList(),
-        agreement.clockSteps(),
-        target);
-sender.reader.setDepotPartitions(services.getControl().getView().getDepotPartitions(agreement.link().getPeer().siteId()));
-return sender;
+    PushSender sender =
+        new PushSender(
+            services,
+            replica,
+            VectorCodec.applyDifference(
+                agreement.peerVector(), agreement.welcome().getReceiptHeads()),
+            agreement.welcome().getUploadsList(),
+            agreement.clockSteps(),
+            target);
+    sender.reader.setDepotPartitions(
+        services.getControl().getView().getDepotPartitions(agreement.link().getPeer().siteId()));
+    return sender;
   }
 
   private PushSender(
