@@ -82,6 +82,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Stream log](stream-log.md) | How does a depot store and serve batches? |
 | [Closed streams](closed-streams.md) | How does a round avoid visiting the stream of every past restart? |
 | [Subscriptions](subscriptions.md) | How does a laptop receive only its regions, and change them? |
+| [Regional depots](regional-depots.md) | How does a depot hold only its regions without giving false evidence about the others? |
 | [Gossip](gossip.md) | How does each batch reach each depot once, without a leader? |
 | [Depot failover](depot-failover.md) | Which depot does a device use, and which depots vote? |
 | [Control records](control-records.md) | How do migrations, enrollments and revocations spread? |

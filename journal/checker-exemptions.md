@@ -14,6 +14,7 @@ and on generated histories. Rows without a result were only read. "No bug" means
 | | Left partitions | Kept. No seed used it | list21 |
 | | Rows with a lost or twice restamped edit | Kept. No seed needed it | No bug: the model lacks their times |
 | Simulator, P3 | Rounds that report a pull problem | Kept. No seed used it | No bug: such a round reports that it is incomplete |
+| Simulator, P6 | With [regional depots](regional-depots.md), edits that no disk had when the run skipped their batch | Added with those depots | No bug: the documented effect of `skip` |
 | Generated histories | Rows edited before restamping | Kept until a run of all of CI's seeds passes without it. All 4,413 writes that only this exempted were right | No bug |
 | | Equal timestamps | Kept. 8 of 221 writes that are in no copied row fail without it | seed3, list22 |
 | | Rows in a copied outbox | Kept. 439 of 3,012 writes without a tie fail without it. In a sample of 18, the model expected an entry on each copy for a write that several copies have | No bug in the sample; the rest is unknown |

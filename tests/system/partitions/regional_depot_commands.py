@@ -7,10 +7,10 @@ import urllib.request
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from fleet import Fleet, check_equal, check_true, get_free_address, run_scenario, wait_until
+from fleet import Fleet, check_equal, check_true, run_scenario, wait_until
+from support.admin_page import AdminServer
 from support.partitions import check_no_disclosure, check_refusal, get_jobs, start_regional_fleet
 from support.regional_depots import add_regional_depot, enroll_site, join_site
-from support.sync_processes import stop_server
 
 
 def check_enrollment(fleet: Fleet) -> None:
@@ -52,21 +52,17 @@ def check_reports(fleet: Fleet) -> None:
     check_true("fewer than 3 holders" in result.stderr, f"fleet warns: {result.stderr}")
 
 
-def check_metrics(fleet: Fleet) -> None:
-    admin_address = get_free_address()
-    stop_server(fleet, "north")
-    fleet.start_server("north", "--admin", admin_address)
-
-    def read_metrics() -> str:
-        try:
-            with urllib.request.urlopen(f"http://{admin_address}/metrics", timeout=30) as response:
-                return response.read().decode()
-        except OSError:
-            return ""
-
-    wait_until(lambda: read_metrics() != "", "the admin server answers")
+def check_admin_server(fleet: Fleet) -> None:
+    server = AdminServer(fleet, "north")
+    partition = server.fetch_report()["partitions"][1]
+    check_equal(partition, {"name": "northland", "holders": ["headquarters", "north"]}, "a row of the admin page")
+    request = urllib.request.Request(
+        f"http://{server.address}/metrics", headers={"Authorization": f"Bearer {server.read_token()}"}
+    )
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
+        metrics = response.read().decode()
     for line in 'partition_holders{partition="northland"} 2.0', 'failures{check="under_replicated_partitions"} 3.0':
-        check_true(line in read_metrics(), f"the metrics have {line}")
+        check_true(line in metrics, f"the metrics have {line}")
 
 
 def run_regional_depot_commands(fleet: Fleet, _is_control: bool) -> None:
@@ -87,7 +83,7 @@ def run_regional_depot_commands(fleet: Fleet, _is_control: bool) -> None:
     check_enrollment(fleet)
     check_foreign_requests(fleet)
     check_reports(fleet)
-    check_metrics(fleet)
+    check_admin_server(fleet)
 
 
 run_scenario(run_regional_depot_commands)

@@ -1,0 +1,69 @@
+# Depots that hold only their regions
+
+Every depot stored and merged every edit. With 120 regions of 2 GB a depot needs 240 GB, and at ten times the storm it receives 600 million edits, so no faster merge lets the fleet grow.
+[Regional depots](../docs/internals/regional-depots.md) has the resulting rules. They are behind `-Dsyncline.regionalDepots=true` until the list at the end is done.
+
+## Options
+
+A 51-line prototype on 0.5.0 measured both candidates: 960,000 edits in 120 regions, at a depot that holds one. The runs were few, on four cores of a busy machine.
+
+| | Full copy | Whole log, merges its regions | Only its own streams |
+|---|---|---|---|
+| CPU seconds, of which about 1.5 are idle time | 9.8–11.3 | 2.2–3.9 | 1.4–2.0 |
+| MB received | 16–19 | 16–19 | Under 0.2 |
+| MB written | 975–1,199 | 37–43 | 5 |
+| Estimate for 600 million edits: CPU seconds; received | 12,600; 12 GB | 630–1,240; 12 GB | 35; 24 MB |
+
+The whole log would have kept gossip, retention and pushes unchanged, but it fills two cores at that size and still needs the risky half: snapshots, comparison, row clocks and recovery.
+So a depot stores only its own streams, and refuses other laptops instead of relaying for them.
+
+The prototype also showed the danger. A join at a foreign depot exited with 0 and left empty tables, a push there was acknowledged and reached no holder, and
+a comparison of headquarters with a regional depot listed 68,598 rows of other regions as differences. 43 classes assumed that a depot has everything.
+
+## One guard instead of 43 checks
+
+Every answer of a depot already took the peer's subscription from one method, to hide other regions from a laptop. That method now throws unless the depot covers the peer.
+Rounds, digests, snapshots, comparisons, row clocks and searches for lost writes then needed no check of their own; their clients only skip depots that would refuse.
+What remained is evidence that a depot draws from its neighbors: copies, truncation and isolation. Those rules run unchanged, once per partition, over its holders.
+
+Answering with the intersection of the two subscriptions was rejected, because each client would have to treat a narrower answer correctly.
+
+## Where the first design was changed
+
+| First design | Problem | Now |
+|---|---|---|
+| A depot lists its partition ids in its address record and handshake | Until a second record arrives, a site takes the depot for a full copy and miscounts copies | The ids are in the record of its certificate, which headquarters signs |
+| A restored headquarters merges one snapshot for each partition with a gap | Simulator seeds 69 and 123 broke P6 at headquarters: a regional snapshot has the shared edits of every author, without their earlier edits in other regions | The snapshots and the log are merged into a staged copy, which is loaded once the log is complete |
+| Any depot can load a snapshot of fewer partitions | The same, at every depot | Only headquarters does. The others wait for its snapshot |
+| A regional depot compares with headquarters, and never the reverse | Seed 15: a depot with the same flipped bit as headquarters agreed with it before headquarters was repaired, and kept the damage | Headquarters sends the keys of its repaired rows, and the depot asks for them |
+| A laptop dials its holders, then headquarters | With those down it never learned its new subscription, although the new region's depot was up | It then dials up to three foreign depots for their records |
+| A depot only defers a batch of a former partition | A foreign depot's vector lacks that partition, so the laptop would push its acknowledged batches for ever. Ignoring those receipts instead would lose a batch whose depot died | It ignores them there, and prefers a depot with both partitions until they are replicated |
+| Regional depots dial headquarters | A restored headquarters would count as caught up before they had dialed | The holders' rings are symmetric, so headquarters dials too |
+| Completeness ignores other partitions' heads | From eight closed streams on, a record has one digest over all partitions, which a regional depot cannot match. Completeness and truncation would stop | The record has the digest's term for each partition |
+| Only edits matter for a depot's traffic | An edit in transit changes its site's status, which every depot receives. Ten times the edits in another region raised a depot's received bytes from 10.9 to 30.8 kB in ten minutes | A status is reported once it has lasted a heartbeat |
+
+For the staged copy, an exact test of which snapshots depend on which would avoid waiting for every depot. A subscribed replica keeps no record of its batches' links to other partitions, so that needs a format change.
+Excusing headquarters from P6 was rejected.
+
+## The simulator
+
+`simulate --regional` has eight layouts of 8 to 10 depots, in which a region has 1 to 9 holders. Other fleets draw no further random number: twelve plain and twelve partitioned seeds had the trace hashes of 0.5.0.
+That comparison found one accidental change, a subscription read from a view of the control records that lags the store's.
+
+| Hazard | Reached by |
+|---|---|
+| A join, pull or push at a foreign depot | Enrollment names the newest depot first; a quarter of the explicit rounds choose any depot |
+| Headquarters compares with a regional depot | `FOREIGN_COMPARISON` |
+| All other holders are cut off, while ring neighbors are up; a group takes three routes | `HOLDER_OUTAGE` |
+| A late edit needs row clocks | Short histories; `RegionalDepotTest` |
+| A home depot dies after a receipt; a standby is added or revoked; a record arrives late | `HOME_DEPOT_LOSS`; `JOIN`, `DESTROYED_DEPOT` and `STOLEN_DEPOT` with network partitions |
+| A confirmation overtakes its correction | Only `RegionalDepotTest`, because the seeds' migrations have no late edits to correct |
+| A laptop changes region with unsent edits while headquarters is down | `REGION_CHANGE` |
+| Headquarters is restored from before the retention, or has a wrong clock | `HEADQUARTERS_RESTORE` with a short retention; `HEADQUARTERS_CLOCK_STEP` |
+
+Seed 90 destroyed a depot after one region's part of its own transaction had spread and the other's had not. No design that sends partitions to different neighbors prevents that, and `skip` is the documented remedy.
+So in regional fleets the drain runs `skip` for an author with an edit that no surviving site has, and P6 then excuses exactly those edits.
+
+## What remains
+
+- The pages for users: partitions, the runbook, the command line, the guarantees and the changelog. Then remove the switch.
