@@ -115,9 +115,8 @@ public final class SimulateCommand implements Callable<Integer>, CommandProvider
           new Simulator(
               directory,
               previousHome == null ? null : new PreviousRelease(previousHome),
-              isPartitioned,
-              isRegional);
-      simulator.setChecksFeeds(checksFeeds);
+              isPartitioned || isRegional);
+      simulator.setChecksFeeds(checksFeeds).setRegional(isRegional);
       Callable<Object> task = Executors.callable(() -> runSeeds(simulator));
       for (Future<Object> worker : executor.invokeAll(Collections.nCopies(threadCount, task))) {
         worker.get();

@@ -1,6 +1,5 @@
 package io.syncline.sim.simulation;
 
-import io.syncline.core.partition.Subscription;
 import io.syncline.sim.simulation.check.FeedChecker;
 import io.syncline.sim.simulation.check.HistoryRecorder;
 import io.syncline.sim.simulation.check.Violation;

@@ -11,27 +11,23 @@ import org.jspecify.annotations.Nullable;
 public final class Simulator {
   private final Path directory;
   private final FleetTemplates templates;
-  private final boolean isRegional;
+
   private final AtomicLong runCount = new AtomicLong();
   private boolean checksFeeds;
+  private boolean isRegional;
 
   /** The caller deletes {@code directory}. One in a RAM file system makes fsync free. */
   public Simulator(Path directory) {
-    this(directory, null, false, false);
+    this(directory, null, false);
   }
 
   /**
    * Each fleet starts under {@code previousRelease}, if there is one, and is upgraded during its
    * run.
    */
-  Simulator(
-      Path directory,
-      @Nullable PreviousRelease previousRelease,
-      boolean isPartitioned,
-      boolean isRegional) {
-    this.isRegional = isRegional;
+  Simulator(Path directory, @Nullable PreviousRelease previousRelease, boolean isPartitioned) {
     this.directory = directory;
-    templates = new FleetTemplates(directory, previousRelease, isPartitioned || isRegional);
+    templates = new FleetTemplates(directory, previousRelease, isPartitioned);
   }
 
   /** Makes each site keep a mirror from a feed. Call it before the first seed. */
@@ -40,11 +36,22 @@ public final class Simulator {
     return this;
   }
 
+  /** Makes the depots of a partitioned fleet regional. */
+  Simulator setRegional(boolean isRegional) {
+    this.isRegional = isRegional;
+    return this;
+  }
+
   /** Returns the same result for the same {@code seed} and code. */
   public RunResult runSeed(long seed) {
     Path runDirectory = directory.resolve("run-" + runCount.incrementAndGet());
     try {
-      Simulation simulation = new Simulation(seed, runDirectory, templates.isPartitioned(), isRegional ? RegionalLayout.selectLayout(seed) : null);
+      Simulation simulation =
+          new Simulation(
+              seed,
+              runDirectory,
+              templates.isPartitioned(),
+              isRegional ? RegionalLayout.selectLayout(seed) : null);
       if (checksFeeds) {
         simulation.enableFeeds();
       }

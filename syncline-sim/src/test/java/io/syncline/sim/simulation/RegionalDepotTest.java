@@ -103,6 +103,7 @@ class RegionalDepotTest extends RegionalFleetTestBase {
   }
 
   @Test
+  @Tag("full")
   void watchingLaptopRepeatsTheEditsThatItsFormerDepotHasLost() {
     SimulatedSite van =
         fleet.addSubscribedSite("van", Role.DEVICE, Subscription.of(List.of(NORTH)));
@@ -161,6 +162,7 @@ class RegionalDepotTest extends RegionalFleetTestBase {
   }
 
   @Test
+  @Tag("full")
   void lateEditTakesRowClocksOnlyFromAHolder() {
     SimulatedSite absent = addSubscribedDevice("absent", NORTH);
     commitSql(absent, "UPDATE job SET a = 'northland old'");
@@ -202,6 +204,7 @@ class RegionalDepotTest extends RegionalFleetTestBase {
   }
 
   @Test
+  @Tag("full")
   void trafficOfADepotDoesNotFollowTheEditsOfOtherRegions() {
     long fewEditsByteCount = measureNorthTraffic(10);
     long manyEditsByteCount = measureNorthTraffic(100);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Retention and restores in a fleet whose depots hold only some partitions. */
+@Tag("full")
 class RegionalRecoveryTest extends RegionalFleetTestBase {
   private static final long RETENTION_MILLIS = 120_000;
   private static final String COUNTS_SQL =
@@ -115,7 +116,6 @@ class RegionalRecoveryTest extends RegionalFleetTestBase {
    * depots as peers.
    */
   @Test
-  @Tag("full")
   void truncatesAndAdvancesCompletenessAfterManyRestarts() {
     IntStream.range(0, 9)
         .forEach(index -> addRegionalDepot("depot" + index, REGIONS.get(index % 3)));

@@ -42,7 +42,7 @@ class SimulatorTest {
   @Test
   @Tag("full")
   void keepsEveryPromiseWithPartitions() {
-    Simulator partitioned = new Simulator(directory.resolve("partitioned"), null, true, false);
+    Simulator partitioned = new Simulator(directory.resolve("partitioned"), null, true);
 
     LongStream.rangeClosed(1, 8)
         .parallel()
@@ -71,7 +71,7 @@ class SimulatorTest {
   @Test
   @Tag("full")
   void keepsEveryPromiseAndInvariantWithRegionalDepots() {
-    Simulator regional = new Simulator(directory.resolve("regional"), null, true, true);
+    Simulator regional = new Simulator(directory.resolve("regional"), null, true).setRegional(true);
 
     List<RunResult> results =
         LongStream.rangeClosed(1, 8).parallel().mapToObj(regional::runSeed).toList();

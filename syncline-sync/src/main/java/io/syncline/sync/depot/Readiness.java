@@ -139,14 +139,22 @@ final class Readiness {
     boolean hasNeighborsRecords = gossip.isCaughtUp() || gapRecovery.getProblem() != null;
     if (isCaughtUp && hasNeighborsRecords && clockMonitor.isChecked()) {
       depot.getLocalWriter().start(clockMonitor);
-      if (!gossip.isIsolated()) {
+      if (hasEveryNeighborEntry()) {
         depot.getLocalWriter().recordCatchUp();
       }
     }
-    if (gossip.isCaughtUp() && !gossip.isIsolated() && !isCatchingUp()) {
+    if (gossip.isCaughtUp() && hasEveryNeighborEntry() && !isCatchingUp()) {
       catchUpRecorder.recordCompleteLog();
     }
     releaseDecidedWaiters();
+  }
+
+  /**
+   * Returns false if a partition is isolated, or if a merge of the log omits entries of a staged
+   * snapshot.
+   */
+  private boolean hasEveryNeighborEntry() {
+    return !gossip.isIsolated() && !gapRecovery.hasStagedSnapshot();
   }
 
   /** While the depot lacks trusted time, looks for a confirmation that a command has stored. */

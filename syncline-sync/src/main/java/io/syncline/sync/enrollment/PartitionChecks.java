@@ -34,11 +34,11 @@ public final class PartitionChecks {
 
   /** An earlier release would take a regional depot for a full copy. */
   static void checkRegionalLevel(String depotName, FleetView view) {
-    if (view.getFeatureLevel() != FeatureLevel.HIGHEST) {
+    if (!view.getFeatureLevel().isAtLeast(FeatureLevel.LEVEL_6)) {
       throw new SynclineException(
           Text.format(
               "cannot enroll the depot '%s' with partitions: that needs feature level %d, and the fleet has %d; upgrade every site, or run 'syncline raise-level'",
-              depotName, FeatureLevel.HIGHEST.getNumber(), view.getFeatureLevel().getNumber()));
+              depotName, FeatureLevel.LEVEL_6.getNumber(), view.getFeatureLevel().getNumber()));
     }
   }
 
