@@ -14,7 +14,7 @@ from support.recovery import start_driver_client
 
 
 def upgrade_beside_plain_connection(fleet: Fleet, is_control: bool) -> None:
-    fleet.launcher = get_previous_launcher("0.4.0")
+    fleet.launcher = get_previous_launcher("0.5.0")
     fleet.start_headquarters(JOB_SQL)
     fleet.add_devices("a", "b")
     with start_driver_client(fleet, "b", fleet.launcher) as client:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""UPGRADE-1: a command of the new release must refuse while a JDBC connection of release 0.4.0 is open."""
+"""UPGRADE-1: a command of the new release must refuse while a JDBC connection of release 0.5.0 is open."""
 
 import sys
 from pathlib import Path
@@ -10,7 +10,7 @@ from support.recovery import JOB_SQL, start_driver_client
 
 
 def upgrade_beside_connection(fleet: Fleet, is_control: bool) -> None:
-    fleet.launcher = get_previous_launcher("0.4.0")
+    fleet.launcher = get_previous_launcher("0.5.0")
     fleet.start_headquarters(JOB_SQL)
     fleet.add_devices("a")
     with start_driver_client(fleet, "a", fleet.launcher) as client:

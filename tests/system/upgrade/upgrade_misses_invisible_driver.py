@@ -19,7 +19,7 @@ UNSHARE_COMMAND = ["unshare", "--pid", "--fork", "--mount-proc"]
 def upgrade_beside_driver(fleet: Fleet, is_control: bool) -> None:
     if subprocess.run([*UNSHARE_COMMAND, "true"], stderr=subprocess.DEVNULL).returncode != 0:
         raise MissingPrerequisite("cannot create a PID namespace")
-    fleet.launcher = get_previous_launcher("0.4.0")
+    fleet.launcher = get_previous_launcher("0.5.0")
     fleet.start_headquarters(JOB_SQL)
     fleet.add_devices("a")
     with start_driver_client(fleet, "a", fleet.launcher) as client:
