@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 
 /** SQLite loads no definition after a damaged page of sqlite_schema, which hides intact tables. */
 final class SchemaTableRecovery {
+  private static final int RESERVED_SIZE_OFFSET = 20;
   private static final int FREELIST_OFFSET = 32;
   private static final int PAGE_HEADER_OFFSET = 100;
   private static final int TABLE_LEAF_TYPE = 13;
@@ -54,12 +55,14 @@ final class SchemaTableRecovery {
   /** Makes page 1 an empty leaf, and discards the freelist, which can be damaged too. */
   private static void clearFirstPage(Path file, int pageSize) {
     try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+      output.seek(RESERVED_SIZE_OFFSET);
+      int usableSize = pageSize - output.readUnsignedByte();
       output.seek(FREELIST_OFFSET);
       output.writeLong(0);
       output.seek(PAGE_HEADER_OFFSET);
       output.writeByte(TABLE_LEAF_TYPE);
       output.writeInt(0); // The first freeblock and the cell count.
-      output.writeShort(pageSize); // The start of the cell content; 0 stands for 65,536.
+      output.writeShort(usableSize); // The start of the cell content; 0 stands for 65,536.
       output.writeByte(0);
     } catch (IOException e) {
       throw new SynclineException(Text.format("cannot write %s: %s", file, e), e);
