@@ -22,17 +22,23 @@ ALTER TABLE job DROP note;
 """
 
 
-def catch_up_after_move(fleet: Fleet, is_control: bool) -> None:
+def lose_write_before_move(fleet: Fleet, move_sql: str, is_control: bool) -> None:
     fleet.start_headquarters(SCHEMA_SQL + PHOTO_SCHEMA_SQL)
     fleet.add_devices("ana", "ben")
     for site in "ana", "ben":
         fleet.execute_sql(site, f"UPDATE job SET note = '{site}'")
         fleet.sync_device(site)
     wait_for_corrections(fleet, "ben")
-    fleet.publish_migration(MOVE_SQL)
+    fleet.publish_migration(move_sql)
     catch_up_device(fleet, "ana", author="ben", uses_snapshot=not is_control)
+
+
+def catch_up_after_move(fleet: Fleet, is_control: bool) -> None:
+    lose_write_before_move(fleet, MOVE_SQL, is_control)
     entries = json.loads(fleet.run_command("review", "ana", "--json").stdout)["entries"]
     check_equal([entry["value"] for entry in entries], ["ana"], "the values in the review of site=ana")
+    check_equal(fleet.get_status("ana")["unknown_conflicts"], None, "the unexamined period of site=ana")
 
 
-run_scenario(catch_up_after_move)
+if __name__ == "__main__":
+    run_scenario(catch_up_after_move)

@@ -24,6 +24,7 @@ import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -142,6 +143,28 @@ public final class MovedWrites {
       }
     }
     return values;
+  }
+
+  /**
+   * Call when a snapshot is merged. It can have the winner of a tracked write, and no clock of the
+   * moved column shows that.
+   */
+  static void extendUnexaminedPeriod(Database database, Catalog catalog, long nowMillis) {
+    database
+        .queryList(
+            "SELECT min(clock), max(clock), -table_id" + ENTRIES_SQL + " GROUP BY table_id",
+            row ->
+                Map.entry(
+                    row.getInt(2),
+                    new UnexaminedPeriod(
+                        Timestamp.toEpochMillis(row.getLong(0)),
+                        Timestamp.toEpochMillis(row.getLong(1)))))
+        .forEach(
+            entry ->
+                entry
+                    .getValue()
+                    .addToStoredPeriod(
+                        database, !catalog.getTable(entry.getKey()).isDropped(), nowMillis));
   }
 
   /** Compares the tracked writes with {@code batches}, which are recorded as applied. */

@@ -1,6 +1,7 @@
 package io.syncline.storage.conflict;
 
 import io.syncline.core.row.Timestamp;
+import io.syncline.core.schema.Catalog;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
@@ -21,6 +22,9 @@ public record UnexaminedPeriod(long startMillis, long endMillis) {
   private static final String END_MILLIS = "unexamined_end_millis";
   private static final String DETECTION_MILLIS = "unexamined_detection_millis";
   private static final String IS_SEARCHED = "unexamined_is_searched";
+
+  /** The time of the last unexamined write of a dropped table, which a search does not cover. */
+  private static final String UNSEARCHABLE_END_MILLIS = "unexamined_unsearchable_end_millis";
 
   /** The greatest clock of the site's batches that this file has received only in a snapshot. */
   private static final String MAX_REGAINED_CLOCK = "max_regained_clock";
@@ -53,8 +57,11 @@ public record UnexaminedPeriod(long startMillis, long endMillis) {
    */
   public void recordSearch(Database database, long missingMillis, long nowMillis) {
     if (findPeriod(database, nowMillis).equals(Optional.of(this))) {
-      new UnexaminedPeriod(startMillis, missingMillis)
-          .storePeriod(database, missingMillis == 0 ? 0 : nowMillis);
+      long unsearchableMillis = new Metadata(database).getLong(UNSEARCHABLE_END_MILLIS);
+      long remainingMillis =
+          Math.max(missingMillis, unsearchableMillis >= startMillis ? unsearchableMillis : 0);
+      new UnexaminedPeriod(startMillis, remainingMillis)
+          .storePeriod(database, remainingMillis == 0 ? 0 : nowMillis);
       new Metadata(database).setValue(IS_SEARCHED, 1);
     }
   }
@@ -68,10 +75,11 @@ public record UnexaminedPeriod(long startMillis, long endMillis) {
   }
 
   /**
-   * Extends the period in {@code database} by the site's batches that only {@code snapshot} has.
+   * Extends the period in {@code database} by the site's batches that only {@code snapshot} has,
+   * and by its {@link MovedWrites}.
    */
   public static void recordSnapshot(
-      Database database, Database snapshot, int siteId, long nowMillis) {
+      Database database, Database snapshot, Catalog catalog, int siteId, long nowMillis) {
     new AppliedBatches(database)
         .findMissingClocks(snapshot, siteId)
         .ifPresent(
@@ -80,19 +88,30 @@ public record UnexaminedPeriod(long startMillis, long endMillis) {
               metadata.setValue(
                   MAX_REGAINED_CLOCK,
                   Math.max(range.lastClock(), metadata.getLong(MAX_REGAINED_CLOCK)));
-              UnexaminedPeriod previous =
-                  findPeriod(database, nowMillis).orElse(new UnexaminedPeriod(Long.MAX_VALUE, 0));
               new UnexaminedPeriod(
-                      Math.min(previous.startMillis, Timestamp.toEpochMillis(range.afterClock())),
-                      Math.max(previous.endMillis, Timestamp.toEpochMillis(range.lastClock())))
-                  .storePeriod(database, nowMillis);
+                      Timestamp.toEpochMillis(range.afterClock()),
+                      Timestamp.toEpochMillis(range.lastClock()))
+                  .addToStoredPeriod(database, /* isSearchable= */ true, nowMillis);
             });
+    MovedWrites.extendUnexaminedPeriod(database, catalog, nowMillis);
+  }
+
+  /** Unless {@code isSearchable}, no search ends the stored period before this one's end. */
+  void addToStoredPeriod(Database database, boolean isSearchable, long nowMillis) {
+    UnexaminedPeriod previous = findPeriod(database, nowMillis).orElse(this);
+    new UnexaminedPeriod(
+            Math.min(previous.startMillis, startMillis), Math.max(previous.endMillis, endMillis))
+        .storePeriod(database, nowMillis);
+    Metadata metadata = new Metadata(database);
+    if (!isSearchable && metadata.getLong(UNSEARCHABLE_END_MILLIS) < endMillis) {
+      metadata.setValue(UNSEARCHABLE_END_MILLIS, endMillis);
+    }
   }
 
   /** Takes the period of {@code source}, whose conflicts were copied, if it has each own batch. */
   public static void copyPeriod(Database source, Database database, int siteId) {
     if (new AppliedBatches(source).findMissingClocks(database, siteId).isEmpty()) {
-      Stream.of(START_MILLIS, END_MILLIS, DETECTION_MILLIS, IS_SEARCHED)
+      Stream.of(START_MILLIS, END_MILLIS, DETECTION_MILLIS, IS_SEARCHED, UNSEARCHABLE_END_MILLIS)
           .forEach(
               name -> new Metadata(database).setValue(name, new Metadata(source).getLong(name)));
     }
@@ -101,7 +120,7 @@ public record UnexaminedPeriod(long startMillis, long endMillis) {
   /** Names the period, and the way to search it for the writes of {@code siteName}. */
   public String describePeriod(String siteName) {
     return Text.format(
-        "this site's writes %suntil %s returned in a snapshot, so those that lost are not listed; on a depot, 'syncline conflicts DIR --site %s' finds the ones that its log still has",
+        "this site's writes %suntil %s or their winners arrived in a snapshot, so those that lost are not listed; on a depot, 'syncline conflicts DIR --site %s' finds the ones that its log still has",
         startMillis == 0 ? "" : "from " + Instant.ofEpochMilli(startMillis) + " ",
         Instant.ofEpochMilli(endMillis),
         siteName);

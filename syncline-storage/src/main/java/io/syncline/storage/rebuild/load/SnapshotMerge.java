@@ -332,7 +332,7 @@ final class SnapshotMerge {
 
   private void recordUnexaminedPeriod() {
     UnexaminedPeriod.recordSnapshot(
-        stores.database, snapshot, stores.siteId, stores.clock.getEpochMillis());
+        stores.database, snapshot, catalog, stores.siteId, stores.clock.getEpochMillis());
   }
 
   private void copyBatchRecords() {
