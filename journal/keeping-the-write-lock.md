@@ -18,3 +18,5 @@ now delays other writers. A `cache_spill` that the application sets lasts only u
 
 **What remains** (open1). A downgrade is safe only if this connection holds the lock, and sqlite-jdbc does not expose `sqlite3_txn_state`. So `VACUUM`, and a deferred transaction that [changes no row](bugs/closed-descriptor-in-deferred-ddl.md) or runs beside TEMP or an attached database, only detect a loss.
 macOS has such locks too, but nothing here could run them. A background checkpoint holds no write lock and is not covered.
+
+**Later.** The read lock failed read-only clients, so the keeper [now upgrades it](bugs/driver-assumptions-about-the-platform.md).

@@ -70,6 +70,7 @@ int gettimeofday(struct timeval *result, void *time_zone) {
 /* Reports the maximum error, by the file that the substitute for timedatectl tests too. */
 int adjtimex(struct timex *result) {
   char path[4096];
+  syscall(SYS_adjtimex, &(struct timex){0}); /* It changes nothing, but a seccomp filter sees it. */
   snprintf(path, sizeof path, "%s.offline_ntpd.%d", getenv("CLOCK_FILE"), machine_index);
   if (access(path, F_OK) == 0) { /* At its start, ntpd passes 16 seconds as microseconds. */
     result->maxerror = result->esterror = 16;

@@ -60,11 +60,11 @@ final class WalRestartControl implements AutoCloseable {
     waitUntil(
         () -> {
           awaitValidChecksums(UNSAFE_WRITE_PROBLEM);
-          connection.getDatabase()._exec(locksAttached ? "BEGIN IMMEDIATE" : "BEGIN");
+          executeLockingSql(locksAttached ? "BEGIN IMMEDIATE" : "BEGIN");
           boolean isSafe = false;
           try {
             if (!locksAttached) {
-              connection.getDatabase()._exec(LOCK_MAIN_SQL);
+              executeLockingSql(LOCK_MAIN_SQL);
             }
             connection.checkNotCancelled();
             isSafe = !guard.isRestartDue() && verifier.verifyChecksums();
@@ -86,7 +86,7 @@ final class WalRestartControl implements AutoCloseable {
       // A later restart would make the transaction's snapshot stale, and so fail its first write.
       case BEGIN_DEFERRED, SAVEPOINT, WRITE, MAINTENANCE, TRANSACTIONAL_MAINTENANCE -> {
         waitUntil(() -> trySetBarrier() || !writesMainDatabase(statement));
-        yield callWithBusyHandler(call);
+        yield callWithBusyHandler(call, /* hasBarrier= */ true);
       }
       default -> call.call();
     };
@@ -96,11 +96,24 @@ final class WalRestartControl implements AutoCloseable {
     return hasBusyHandler;
   }
 
-  private <T> T callWithBusyHandler(SqlCall<T> call) throws SQLException {
+  private void executeLockingSql(String sql) throws SQLException {
+    SqlCall<Integer> call = () -> connection.getDatabase()._exec(sql);
+    if (VirtualThreadWait.isVirtualThread()) {
+      callWithBusyHandler(call, /* hasBarrier= */ false);
+    } else {
+      call.call();
+    }
+  }
+
+  private <T> T callWithBusyHandler(SqlCall<T> call, boolean hasBarrier) throws SQLException {
     int timeoutMillis = Integer.parseInt(connection.queryTexts("PRAGMA busy_timeout").get(0));
-    BusyHandler.setHandler(connection, new BarrierBusyHandler(barrier, timeoutMillis));
     hasBusyHandler = true;
     try {
+      if (VirtualThreadWait.isVirtualThread()) {
+        return VirtualThreadWait.callWithWait(
+            connection, timeoutMillis, call, () -> !hasBarrier || tryYieldToCheckpoint());
+      }
+      BusyHandler.setHandler(connection, new BarrierBusyHandler(barrier, timeoutMillis));
       return call.call();
     } finally {
       hasBusyHandler = false;
@@ -151,6 +164,15 @@ final class WalRestartControl implements AutoCloseable {
     try (guard) {
       barrier.close();
     }
+  }
+
+  /** Like {@link BarrierBusyHandler}. Returns whether the barrier is set again. */
+  private boolean tryYieldToCheckpoint() {
+    if (barrier.isCheckpointRunning()) {
+      barrier.suspendBarrier();
+      return false;
+    }
+    return barrier.trySetBarrier();
   }
 
   private boolean trySetBarrier() throws SQLException {

@@ -50,6 +50,14 @@ class PageWriterTest extends LedgerTestBase {
     assertGeneration(0);
   }
 
+  /** A kernel with such pages lets SQLite map only a wal-index that fills its last one. */
+  @Test
+  void extendsWalIndexToMultipleOf64KiB() throws IOException {
+    file.database.executeScript("CREATE TABLE t(v)");
+    commitRows(RowOperations.ofUpsert("t", 1, "v", Value.ofText("saved")));
+    assertThat(Files.size(Path.of(file.path + "-shm")) % 65_536).isZero();
+  }
+
   @Test
   void convertsTextWithNulLikeBundledSqlite() {
     file.database.executeScript("CREATE TABLE t(v INT)");

@@ -11,17 +11,19 @@ import java.util.Set;
 import org.slf4j.LoggerFactory;
 
 /**
- * A read-only descriptor for Linux's open-file-description locks, which Java cannot take. Closing
- * another descriptor of the file does not release them. Thread-safe.
+ * A descriptor for Linux's open-file-description locks, which Java cannot take. Closing another
+ * descriptor of the file does not release them. Thread-safe.
  */
 final class DescriptionLocks implements AutoCloseable {
   /** The constants and the layout below are those of these architectures. */
   private static final Set<String> ARCHITECTURES = Set.of("amd64", "aarch64");
 
-  private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int O_RDWR = 2;
+  private static final int O_CLOEXEC = 0x80000;
   private static final int F_SETLK = 6;
   private static final int F_OFD_SETLK = 37;
   private static final short F_RDLCK = 0;
+  private static final short F_WRLCK = 1;
   private static final short F_UNLCK = 2;
   private static final int EAGAIN = 11;
   private static final int EACCES = 13;
@@ -34,9 +36,10 @@ final class DescriptionLocks implements AutoCloseable {
 
   private final int descriptor;
 
-  DescriptionLocks(Path file) throws IOException {
+  DescriptionLocks(Path file, boolean isWritable) throws IOException {
     try {
-      descriptor = getFunction("open").invokeInt(new Object[] {file.toString(), O_RDONLY_CLOEXEC});
+      int flags = O_CLOEXEC | (isWritable ? O_RDWR : 0);
+      descriptor = getFunction("open").invokeInt(new Object[] {file.toString(), flags});
     } catch (LastErrorException e) {
       throw new IOException("cannot open " + file, e);
     }
@@ -54,9 +57,28 @@ final class DescriptionLocks implements AutoCloseable {
     }
   }
 
-  /** Turns the process's POSIX lock on the byte at {@code offset} into a read lock, atomically. */
-  boolean tryDowngradeProcessLock(long offset) throws IOException {
-    return trySetLock(F_SETLK, F_RDLCK, offset, 1);
+  /**
+   * Replaces the process's POSIX write lock on the byte at {@code offset}. The two kinds conflict
+   * even within a process, so the lock passes through read locks, which exclude writers as well. It
+   * stays one if another process takes a read lock in between.
+   */
+  boolean tryReplaceProcessLock(long offset) throws IOException {
+    if (!trySetLock(F_SETLK, F_RDLCK, offset, 1) || !tryLockShared(offset)) {
+      return false;
+    }
+    setProcessLock(offset, /* isLocked= */ false);
+    try {
+      trySetLock(F_OFD_SETLK, F_WRLCK, offset, 1);
+    } catch (IOException e) {
+      // The caller releases every lock after an exception, and this read lock is the only one left.
+      LoggerFactory.getLogger(DescriptionLocks.class).debug("cannot upgrade offset={}", offset, e);
+    }
+    return true;
+  }
+
+  /** Takes or releases a POSIX read lock on the byte at {@code offset}. */
+  void setProcessLock(long offset, boolean isLocked) throws IOException {
+    trySetLock(F_SETLK, isLocked ? F_RDLCK : F_UNLCK, offset, 1);
   }
 
   /** Returns false if any POSIX lock, even this process's, is a write lock on that byte. */
@@ -64,7 +86,7 @@ final class DescriptionLocks implements AutoCloseable {
     return trySetLock(F_OFD_SETLK, F_RDLCK, offset, 1);
   }
 
-  /** Releases the locks of {@link #tryLockShared}, and no POSIX lock. */
+  /** Releases every open-file-description lock, and no POSIX lock. */
   void unlockAll() throws IOException {
     trySetLock(F_OFD_SETLK, F_UNLCK, 0, 0);
   }

@@ -1,5 +1,6 @@
 package io.syncline.pages.file;
 
+import io.syncline.pages.sqlite.LockWait;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -43,6 +44,9 @@ final class LockPreservingFile implements PositionalFile {
 
   /** Guarded by the first descriptor. */
   private @Nullable DescriptionLocks descriptionLocks;
+
+  /** Guarded by the first descriptor. */
+  private boolean hasHolderLock;
 
   /** One file position, guarded by this object's monitor. */
   private final class Descriptor {
@@ -211,8 +215,8 @@ final class LockPreservingFile implements PositionalFile {
   }
 
   /**
-   * Takes an open-file-description read lock on the byte at {@code position}. With {@code
-   * isWriteLocked}, it first downgrades the process's lock on it.
+   * Takes an open-file-description lock on the byte at {@code position}: a read lock, or with
+   * {@code isWriteLocked} one that replaces the process's write lock.
    */
   boolean tryKeepLock(long position, boolean isWriteLocked) throws IOException {
     synchronized (descriptors[0]) {
@@ -220,10 +224,14 @@ final class LockPreservingFile implements PositionalFile {
         if (!isAtPath()) {
           return false;
         }
-        descriptionLocks = new DescriptionLocks(file);
+        descriptionLocks = new DescriptionLocks(file, mode.equals("rw"));
       }
-      return (!isWriteLocked || descriptionLocks.tryDowngradeProcessLock(position))
-          && descriptionLocks.tryLockShared(position);
+      if (!isWriteLocked) {
+        return descriptionLocks.tryLockShared(position);
+      }
+      hasHolderLock = true;
+      descriptionLocks.setProcessLock(LockWait.HOLDER_LOCK_OFFSET, /* isLocked= */ true);
+      return descriptionLocks.tryReplaceProcessLock(position);
     }
   }
 
@@ -232,6 +240,10 @@ final class LockPreservingFile implements PositionalFile {
     synchronized (descriptors[0]) {
       if (descriptionLocks != null) {
         descriptionLocks.unlockAll();
+        if (hasHolderLock) {
+          hasHolderLock = false;
+          descriptionLocks.setProcessLock(LockWait.HOLDER_LOCK_OFFSET, /* isLocked= */ false);
+        }
       }
     }
   }

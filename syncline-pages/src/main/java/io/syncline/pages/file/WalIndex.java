@@ -32,6 +32,7 @@ final class WalIndex {
   private static final int SLOT_COUNT = 8192;
   private static final int HASH_TABLE_OFFSET = ENTRY_COUNT * Integer.BYTES;
   private static final int SEGMENT_SIZE = HASH_TABLE_OFFSET + SLOT_COUNT * Short.BYTES;
+  private static final int MAX_KERNEL_PAGE_SIZE = 1 << 16;
   private static final int HASH_MULTIPLIER = 383;
 
   private final PositionalFile file;
@@ -78,6 +79,12 @@ final class WalIndex {
       file.writeBytes(position + (long) entryIndex * Integer.BYTES, entryBytes);
       addSlots(position + HASH_TABLE_OFFSET, committedCount, entries);
       start = end;
+    }
+    // SQLite maps whole kernel pages, and a reader fails instead of extending the file.
+    long fileSize = file.getSize();
+    int paddingSize = Math.floorMod(-fileSize, MAX_KERNEL_PAGE_SIZE);
+    if (paddingSize > 0) {
+      file.writeBytes(fileSize, wrapBytes(new byte[paddingSize]));
     }
   }
 

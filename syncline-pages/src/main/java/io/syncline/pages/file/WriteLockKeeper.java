@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
  * Keeps other processes from writing while one connection's transaction does, even if the
  * application closes a descriptor of the database or its wal-index meanwhile.
  *
- * <p>An open-file-description lock survives that, but conflicts with this process's own POSIX write
- * lock. So the keeper downgrades SQLite's write lock to a read lock, which excludes writers just as
- * well, and adds its own beside it. It also repeats the two read locks that keep another process
- * from resetting the wal-index and from deleting the WAL. Used by one thread at a time.
+ * <p>An open-file-description lock survives that, so the keeper replaces SQLite's write lock by
+ * one. It must be a write lock: a read-only client that gets a read lock there during a commit
+ * takes the half-written header for a crash, and fails. It also repeats the two read locks that
+ * keep another process from resetting the wal-index and from deleting the WAL. Used by one thread
+ * at a time.
  */
 public final class WriteLockKeeper {
   private static final int WRITE_LOCK_OFFSET = 120;

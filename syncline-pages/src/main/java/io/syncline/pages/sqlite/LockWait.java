@@ -21,6 +21,12 @@ public final class LockWait implements AutoCloseable {
   /** SQLite's write lock is on this byte of the wal-index. */
   private static final int WRITE_LOCK_OFFSET = 120;
 
+  /**
+   * A process that has replaced that lock by one without a process id has a read lock on this byte,
+   * which SQLite does not lock.
+   */
+  public static final int HOLDER_LOCK_OFFSET = 118;
+
   private final Path file;
   private final Clock clock;
   private final long startNanos;
@@ -69,17 +75,16 @@ public final class LockWait implements AutoCloseable {
     return holder;
   }
 
-  /**
-   * Empty where the system does not list its locks, as Linux does. The driver holds a read lock.
-   */
+  /** Empty where the system does not list its locks, as Linux does. */
   private static Optional<String> readHolder(Path file) {
     try {
       Matcher lock =
           Pattern.compile(
                   Text.format(
-                      "(?m)^\\d+: POSIX +ADVISORY +(?:READ|WRITE) +([1-9]\\d*) \\S+:%s %d ",
+                      "(?m)^\\d+: POSIX +ADVISORY +(?:READ|WRITE) +([1-9]\\d*) \\S+:%s (?:%d|%d) ",
                       Files.getAttribute(Path.of(file.toRealPath() + "-shm"), "unix:ino"),
-                      WRITE_LOCK_OFFSET))
+                      WRITE_LOCK_OFFSET,
+                      HOLDER_LOCK_OFFSET))
               .matcher(Files.readString(Path.of("/proc/locks")));
       return lock.find() ? Optional.of("process " + lock.group(1)) : Optional.empty();
     } catch (IOException | UnsupportedOperationException e) {
