@@ -37,3 +37,11 @@ The cause is common: the application owns these objects, and can write or redefi
 | Record the indexed text of each row | A client's `'rebuild'` makes the record wrong |
 | Refuse such objects in `migrate` | It covers new published ones only, and they work for applications that use only the driver |
 | Mask a local index only once it has a dependent value | Left to try. It needs a monitor of local tables, and a masked UNIQUE index would enforce nothing |
+
+## The refusal
+
+`FullTextRules` now refuses a file that adds an external-content index over a REAL column, although the table above rejected that: a refusal names the remedy, and corruption does not.
+Indexes that were published earlier stay. It also refuses a file after which a published index cannot be read, as after a rename of its column. Making the index follow the rename was not built,
+because the index's column names occur in its triggers and in the application's `MATCH` queries.
+
+**Remains (client12).** An index that an application creates, one that `init` adopts, one with its own content, and a real number in a column of another affinity.

@@ -10,7 +10,9 @@ import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.schema.AddedForeignKey;
 import io.syncline.storage.schema.Diagnostics;
+import io.syncline.storage.schema.SchemaObject;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which versions a file may name in {@code PRAGMA syncline_compatible_from}. Every
@@ -84,19 +86,35 @@ final class CompatibilityRules {
    * Returns the oldest version that the pragma of the next {@code migration} can name, or 0.
    *
    * @param usesRows whether its residual statements use tables of the previous version
+   * @param previousSchema has the definitions before {@code migration}. If it is null, a rebuild is
+   *     additive only if a pragma shows that it was checked.
    */
-  int findOldestVersion(Migration migration, boolean usesRows) {
-    return oldestVersion > 0 && !usesRows && isAdditive(migration) ? oldestVersion : 0;
+  int findOldestVersion(Migration migration, boolean usesRows, @Nullable Database previousSchema) {
+    return oldestVersion > 0 && !usesRows && isAdditive(migration, previousSchema)
+        ? oldestVersion
+        : 0;
   }
 
-  private boolean isAdditive(Migration migration) {
+  private boolean isAdditive(Migration migration, @Nullable Database previousSchema) {
     return previous.getLiveTables().stream()
             .allMatch(table -> isExtension(migration.getCatalog().getTable(table.getId()), table))
         && migration.getSteps().stream()
             .allMatch(
                 step ->
-                    !(step instanceof MigrationStep.RedefineTable)
-                        && isAddition(SqlStatement.parse(step.sql())));
+                    step instanceof MigrationStep.RedefineTable rebuild
+                        ? isAdditiveRebuild(rebuild, migration, previousSchema)
+                        : isAddition(SqlStatement.parse(step.sql())));
+  }
+
+  private boolean isAdditiveRebuild(
+      MigrationStep.RedefineTable rebuild, Migration migration, @Nullable Database previousSchema) {
+    if (previousSchema == null) {
+      return migration.getHeader().compatibleVersion() != 0;
+    }
+    return SchemaObject.find(
+            previousSchema, "table", previous.getTable(rebuild.tableId()).getName())
+        .filter(table -> TableExtension.isExtension(table.sql(), rebuild.sql()))
+        .isPresent();
   }
 
   private static boolean isExtension(Table table, Table original) {

@@ -50,7 +50,7 @@ public final class MigrationPlanner implements AutoCloseable {
             advanceTo(
                 migration,
                 compatibility.findOldestVersion(
-                    migration, !migration.getResidualEffects().tables().isEmpty())));
+                    migration, !migration.getResidualEffects().tables().isEmpty(), null)));
   }
 
   /** Makes version 1 that of a partitioned fleet. Later versions inherit the column. */
@@ -178,6 +178,7 @@ public final class MigrationPlanner implements AutoCloseable {
               target.catalog(),
               ResidualEffects.NONE);
       checkSize(migration, diagnostics);
+      FullTextRules.checkIndexes(siteSchema, nextSchema, diagnostics);
       MigrationPlan.DataScript dataScript =
           new MigrationPlan.DataScript(
               script.getText(),
@@ -185,7 +186,8 @@ public final class MigrationPlanner implements AutoCloseable {
               draft.getFootprint().getColumnIdsByTableId(),
               draft.isCorrectable() ? draft.getCorrectionPlanner().createRules(target) : null);
       int oldestVersion =
-          compatibility.findOldestVersion(migration, !dataScript.usedColumnIds().isEmpty());
+          compatibility.findOldestVersion(
+              migration, !dataScript.usedColumnIds().isEmpty(), siteSchema);
       compatibility.checkPragma(header.compatibleVersion(), oldestVersion, diagnostics);
       CompatibilityRules.checkForeignKeyActions(
           header.compatibleVersion(), nextSchema, migration.getCatalog(), diagnostics);
