@@ -308,10 +308,14 @@ public final class ExportReplay implements AutoCloseable {
               .takeWhile(keyValues::containsKey)
               .map(keyValues::get)
               .toList();
-      ExportedEdit.checkForm(
-          keyList.size() == keyValues.size()
-              && keyList.size() >= table.getKeyColumnsAt(translator.getCommonVersion()).size()
-              && !keyList.contains(Value.NULL));
+      if (keyList.size() != keyValues.size()
+          || keyList.size() < table.getKeyColumnsAt(translator.getCommonVersion()).size()
+          || keyList.contains(Value.NULL)) {
+        throw new SynclineException(
+            Text.format(
+                "the statement does not name a row by the primary key %s that table %s has on this site; add the missing key columns, or remove its comment \"clock\" to run it as written",
+                table.getKeyColumns().stream().map(Column::name).toList(), table.getName()));
+      }
       key = RowKey.of(table, keyList);
       reference = new RowReference(table.getId(), key);
       RowState row = target.rows.readRow(table, key);

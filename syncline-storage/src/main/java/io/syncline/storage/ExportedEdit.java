@@ -119,7 +119,7 @@ record ExportedEdit(
     } while (cursor.skipIfAt(separator));
   }
 
-  static void checkForm(boolean isExpected) {
+  private static void checkForm(boolean isExpected) {
     if (!isExpected) {
       throw new SynclineException(
           "the statement no longer has the form that export wrote; remove its comment \"clock\" to run it as written");
