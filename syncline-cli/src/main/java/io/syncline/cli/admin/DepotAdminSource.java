@@ -25,7 +25,7 @@ public final class DepotAdminSource implements AdminSource {
   private final Clock clock;
   private final ViolationMonitor violationMonitor;
   private final DepotMetrics metrics;
-  private final DeviceOrders deviceOrders = new DeviceOrders();
+  private final RowOrders rowOrders = new RowOrders();
 
   public DepotAdminSource(Site site, Supplier<DepotStats> statsSupplier) {
     this.site = site;
@@ -47,8 +47,7 @@ public final class DepotAdminSource implements AdminSource {
 
   @Override
   public Report createFleetReport(DeviceQuery query) {
-    return observeDepot()
-        .createReport(query, RoundRecords.readHistories(site).toList(), deviceOrders);
+    return observeDepot().createReport(query, RoundRecords.readHistories(site).toList(), rowOrders);
   }
 
   private DepotObservation observeDepot() {

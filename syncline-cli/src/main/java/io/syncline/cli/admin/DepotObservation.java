@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +101,7 @@ record DepotObservation(
   }
 
   /** Returns the fields that {@code admin.js} reads. */
-  Report createReport(DeviceQuery query, List<RoundHistory> histories, DeviceOrders orders) {
+  Report createReport(DeviceQuery query, List<RoundHistory> histories, RowOrders orders) {
     Set<FleetMember> listedSites = new LinkedHashSet<>();
     members.stream()
         .filter(member -> member.identity().role().isDepot() && !member.isRevoked())
@@ -110,26 +109,21 @@ record DepotObservation(
     List<FleetMember> refusedSites = listRefusedSites();
     listedSites.addAll(refusedSites);
     Report devicePages = new Report();
-    Map<Integer, FleetMember> membersById =
-        members.stream()
-            .collect(Collectors.toMap(member -> member.identity().siteId(), member -> member));
-    DeviceOrders.Order order =
-        orders.getOrder(
-            query.orderId(), () -> query.selectDevices(this, createInterruptionTest(histories)));
-    order
-        .listSiteIdsByFilter()
+    RowOrders.Order order = orders.getOrder(query.orderId());
+    query
+        .selectDevices(this)
         .forEach(
             (filter, devices) -> {
-              List<FleetMember> page =
-                  query.page().selectRows(devices).stream()
-                      .flatMap(siteId -> Stream.ofNullable(membersById.get(siteId)))
-                      .toList();
-              listedSites.addAll(page);
+              RowOrders.Page<FleetMember> page =
+                  order.selectPage(
+                      filter, devices, member -> member.identity().siteId(), query.page());
+              listedSites.addAll(page.rows());
               devicePages.addField(
                   filter,
                   new Report()
                       .addField("count", devices.size())
-                      .addField("site_ids", listSiteIds(page)));
+                      .addField("position_count", page.positionCount())
+                      .addField("site_ids", listSiteIds(page.rows())));
             });
     Set<String> unreachableNames = Set.copyOf(FleetHealth.listUnreachableDepots(this));
     return new Report()
@@ -187,18 +181,9 @@ record DepotObservation(
         .addField("partitions", partitions.stream().map(PartitionCoverage::createReport).toList())
         .addField(
             "sync_times",
-            new SyncTimes(query.rounds(), time, members).createReport(histories.stream()))
+            new SyncTimes(query.rounds(), time, members)
+                .createReport(histories.stream(), orders.getOrder(query.rounds().orderId())))
         .addField("sites", listedSites.stream().map(DepotObservation::describeSite).toList());
-  }
-
-  private static Predicate<FleetMember> createInterruptionTest(List<RoundHistory> histories) {
-    Map<Integer, RoundHistory> historiesById =
-        histories.stream().collect(Collectors.toMap(RoundHistory::siteId, history -> history));
-    return member -> {
-      RoundHistory history = historiesById.get(member.identity().siteId());
-      SiteStatus.Sync sync = member.lastSync();
-      return history != null && history.isInterruptedAfter(sync == null ? 0 : sync.epochMillis());
-    };
   }
 
   private static Report describeSite(FleetMember member) {

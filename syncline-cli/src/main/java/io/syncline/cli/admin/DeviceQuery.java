@@ -75,11 +75,8 @@ public record DeviceQuery(
   /**
    * Returns, by the name of each filter, the matching devices in order. The filters on the schema
    * version also match depots.
-   *
-   * @param isInterrupted whether a round of the member was interrupted after its last report
    */
-  Map<String, List<FleetMember>> selectDevices(
-      DepotObservation observation, Predicate<FleetMember> isInterrupted) {
+  Map<String, List<FleetMember>> selectDevices(DepotObservation observation) {
     List<FleetMember> sites =
         observation.members().stream()
             .filter(
@@ -95,17 +92,20 @@ public record DeviceQuery(
     int latestVersion = observation.replica().latestSchemaVersion();
     Map<String, Predicate<FleetMember>> filters =
         Map.of(
-            "all", member -> true,
-            "stale", member -> member.isStaleSince(staleTime),
+            "all",
+            member -> true,
+            "stale",
+            member -> member.isStaleSince(staleTime),
             "unsent",
-                testSync(sync -> sync.pendingEditCount() > 0)
-                    .or(FleetMember::isClockRefused)
-                    .or(isInterrupted)
-                    .or(member -> member.isUnsyncedSince(staleTime)),
-            "behind", testSync(sync -> sync.schemaVersion() < latestVersion),
-            "quarantine", testSync(sync -> sync.quarantinedEditCount() > 0),
-            "pinned", testSync(sync -> sync.pinnedVersion() != null),
-            "problem", DeviceQuery::hasProblem);
+            member -> member.mayHaveUnsentEdits(staleTime),
+            "behind",
+            testSync(sync -> sync.schemaVersion() < latestVersion),
+            "quarantine",
+            testSync(sync -> sync.quarantinedEditCount() > 0),
+            "pinned",
+            testSync(sync -> sync.pinnedVersion() != null),
+            "problem",
+            DeviceQuery::hasProblem);
     Map<String, List<FleetMember>> matches = new TreeMap<>();
     filters.forEach(
         (name, filter) ->

@@ -86,7 +86,15 @@ final class FleetHealth {
             "Pinned depots that hold edits back",
             "In the depot's directory, run 'syncline unpin .' once its application supports the new schema.",
             observation.members().stream()
-                .filter(FleetHealth::isPinnedDepotHoldingEdits)
+                .filter(member -> member.identity().role().isDepot() && isPinHoldingEdits(member))
+                .map(FleetHealth::getName)
+                .toList()),
+        new Check(
+            "pinned_devices",
+            "Pinned devices that hold back other sites' edits",
+            "Update the device's application, then run 'syncline pin' or 'syncline unpin' there. Until then it shows none of those edits.",
+            others.stream()
+                .filter(member -> !member.identity().role().isDepot() && isPinHoldingEdits(member))
                 .map(FleetHealth::getName)
                 .toList()),
         new Check(
@@ -178,10 +186,9 @@ final class FleetHealth {
         .toList();
   }
 
-  private static boolean isPinnedDepotHoldingEdits(FleetMember member) {
+  private static boolean isPinHoldingEdits(FleetMember member) {
     SiteStatus.Sync sync = member.lastSync();
-    return member.identity().role().isDepot()
-        && !member.isRevoked()
+    return !member.isRevoked()
         && sync != null
         && sync.pinnedVersion() != null
         && sync.quarantinedEditCount() > 0;

@@ -10,12 +10,14 @@ import java.util.OptionalLong;
  * @param toMillis the exclusive limit of a round's start; by default the present
  * @param searchText a lower-case part of the name of a round's device or depot
  * @param listsAllRounds false for only the slowest round of each device
+ * @param orderId the {@code order_id} of earlier sync times whose order continues, or empty
  */
 record RoundQuery(
     OptionalLong fromMillis,
     OptionalLong toMillis,
     String searchText,
     boolean listsAllRounds,
+    String orderId,
     TablePage page) {
 
   static RoundQuery parseQuery(QueryParameters parameters) {
@@ -28,6 +30,7 @@ record RoundQuery(
         parameters.parseEpochMillis("to"),
         parameters.getSearchText("round_search"),
         rounds.equals("all"),
+        parameters.getText("round_order_id", ""),
         TablePage.parsePage(parameters, "round_page"));
   }
 }

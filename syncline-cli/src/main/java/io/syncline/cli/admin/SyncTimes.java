@@ -52,19 +52,28 @@ final class SyncTimes {
   }
 
   /** The percentiles, the chart's intervals and the table describe the same rounds. */
-  Report createReport(Stream<RoundHistory> histories) {
+  Report createReport(Stream<RoundHistory> histories, RowOrders.Order order) {
     List<RoundHistory> deviceHistories =
         histories.filter(history -> !depotIds.contains(history.siteId())).toList();
     List<DeviceRound> rounds =
         deviceHistories.stream().flatMap(this::selectRounds).sorted(SLOWEST_FIRST).toList();
+    RowOrders.Page<DeviceRound> page =
+        order.selectPage("rounds", rounds, this::getRowKey, query.page());
     return describeDurations(rounds)
         .addField(
             "incomplete_device_count", deviceHistories.stream().filter(this::isIncomplete).count())
         .addField("from", Instant.ofEpochMilli(fromMillis))
         .addField("to", Instant.ofEpochMilli(toMillis))
         .addField("intervals", describeIntervals(rounds))
-        .addField(
-            "rounds", query.page().selectRows(rounds).stream().map(this::describeRound).toList());
+        .addField("order_id", order.getId())
+        .addField("position_count", page.positionCount())
+        .addField("rounds", page.rows().stream().map(this::describeRound).toList());
+  }
+
+  /** A device's row keeps its position when a slower round replaces the listed one. */
+  private long getRowKey(DeviceRound item) {
+    return ((long) item.siteId() << Integer.SIZE)
+        | (query.listsAllRounds() ? Integer.toUnsignedLong(item.round().hashCode()) : 0);
   }
 
   /** Returns whether a round that {@code history} no longer has could change the report. */

@@ -7,6 +7,7 @@ import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
 import io.syncline.sync.control.EnrolledSite;
 import io.syncline.sync.depot.FleetStatus;
+import io.syncline.sync.depot.RoundRecords;
 import io.syncline.sync.depot.SiteStatus;
 import io.syncline.sync.security.SiteIdentity;
 import io.syncline.sync.site.Site;
@@ -20,7 +21,11 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** An enrolled site, and its last report to a depot. */
+/**
+ * An enrolled site, and its last report to a depot.
+ *
+ * @param isInterrupted whether a round or push that began after that report has not ended
+ */
 public record FleetMember(
     SiteIdentity identity,
     boolean isRevoked,
@@ -28,12 +33,18 @@ public record FleetMember(
     SiteStatus.@Nullable Sync lastSync,
     @Nullable String depotName,
     SiteStatus.@Nullable ClockRefusal lastRefusal,
-    Subscription subscription) {
+    Subscription subscription,
+    boolean isInterrupted) {
 
   /** Returns every site that the depot {@code site} knows, in the order of enrollment. */
   public static List<FleetMember> readMembers(Site site) {
     Map<Integer, SiteStatus> statuses = new HashMap<>();
     FleetStatus.readSites(site).forEach(status -> statuses.put(status.siteId(), status));
+    Map<Integer, Long> interruptionMillisById = new HashMap<>();
+    RoundRecords.readHistories(site)
+        .forEach(
+            history ->
+                interruptionMillisById.put(history.siteId(), history.getLastInterruptionMillis()));
     Set<Integer> voterIds = Set.copyOf(site.getControlStore().refreshView().getVoterIds());
     SiteNames names = new SiteNames(site);
     List<FleetMember> members = new ArrayList<>();
@@ -50,7 +61,9 @@ public record FleetMember(
               sync,
               depotName,
               status.lastRefusal(),
-              site.getControlStore().getView().getSubscription(enrolled.identity())));
+              site.getControlStore().getView().getSubscription(enrolled.identity()),
+              interruptionMillisById.getOrDefault(siteId, 0L)
+                  > (sync == null ? 0 : sync.epochMillis())));
     }
     return members;
   }
@@ -77,6 +90,15 @@ public record FleetMember(
         : Math.min(
             lastSync.epochMillis(),
             Math.max(Clock.MAX_SKEW_MILLIS, unsentMillis) - Clock.MAX_SKEW_MILLIS);
+  }
+
+  /** Returns whether the site can have unsent edits, or has not pushed since {@code cutoff}. */
+  public boolean mayHaveUnsentEdits(Instant cutoff) {
+    return hasReportedUnsentEdits() || isInterrupted || isClockRefused() || isUnsyncedSince(cutoff);
+  }
+
+  private boolean hasReportedUnsentEdits() {
+    return lastSync != null && lastSync.pendingEditCount() > 0;
   }
 
   private boolean isPushRefused() {
@@ -106,6 +128,7 @@ public record FleetMember(
         .addField("is_voter", isVoter)
         .addField("partitions", StatusReport.listPartitionNames(subscription))
         .addField("release", readSync(SiteStatus.Sync::release))
+        .addField("is_interrupted", isInterrupted)
         .addField("is_push_refused", isPushRefused())
         .addField("last_sync", readSync(sync -> Instant.ofEpochMilli(sync.epochMillis())))
         .addField(
@@ -159,9 +182,11 @@ public record FleetMember(
         .addField("note", describeCondition());
   }
 
-  /** A refused site cannot report its count. */
+  /** A refused site cannot report its count, and an interrupted one has not. */
   private @Nullable Object readPendingEditCount() {
-    return isClockRefused() ? null : readSync(SiteStatus.Sync::pendingEditCount);
+    return isClockRefused() || (isInterrupted && !hasReportedUnsentEdits())
+        ? null
+        : readSync(SiteStatus.Sync::pendingEditCount);
   }
 
   private @Nullable Object describeCondition() {
@@ -170,7 +195,7 @@ public record FleetMember(
     }
     Object problem = readSync(sync -> sync.problem() != null ? sync.problem() : sync.warning());
     if (lastRefusal == null || (problem != null && !isClockRefused())) {
-      return problem;
+      return problem == null && isInterrupted ? "its last sync has not finished" : problem;
     }
     return Text.format(
         "clock %s at %s: %s",

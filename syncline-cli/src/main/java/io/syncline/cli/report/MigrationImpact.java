@@ -58,10 +58,7 @@ public final class MigrationImpact {
     compatibleVersion = canUnblock ? lastPlan.oldestCompatibleVersion() : 0;
     unsyncedMembers =
         members.stream()
-            .filter(
-                member ->
-                    member.isUnsyncedSince(now.minus(Duration.ofDays(1)))
-                        || (member.lastSync() != null && member.lastSync().pendingEditCount() > 0))
+            .filter(member -> member.mayHaveUnsentEdits(now.minus(Duration.ofDays(1))))
             .toList();
   }
 

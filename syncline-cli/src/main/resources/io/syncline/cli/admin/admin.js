@@ -29,6 +29,8 @@ const pageIndexes = {};
 let deviceSort;
 // The order_id that the later pages of the device table continue, or empty.
 let orderId = "";
+// The same for the table of rounds.
+let roundOrderId = "";
 let renderedProblems;
 // The fragment that the page itself has last put in its address.
 let ownFragment;
@@ -83,7 +85,8 @@ function writeInput(id, value) {
 }
 
 function describeProblem(site) {
-  return site.is_clock_refused ? "clock refused" : site.problem ?? site.warning ?? "";
+  return site.is_clock_refused ? "clock refused" : site.problem ?? site.warning
+    ?? (site.is_interrupted ? "its last sync has not finished" : "");
 }
 
 // Names are quoted, because any text can be one.
@@ -249,7 +252,7 @@ function renderRounds() {
     + (times.incomplete_device_count === 0 ? ""
       : `. Incomplete: later rounds may have displaced those of ${formatCount(times.incomplete_device_count)}`
         + ` device${times.incomplete_device_count === 1 ? "" : "s"}`);
-  renderPager("round_page", times.count);
+  renderPager("round_page", times.position_count);
   renderTable("rounds", times.rounds, [
     ["Device", (round) => round.name],
     ["Duration", (round) => formatDuration(round.duration_millis), "number"],
@@ -345,7 +348,7 @@ function renderQuarantineAndViolations() {
 
 function renderDevices() {
   const page = report.device_pages[getElement("device-filter").value || "all"];
-  renderPager("page", page.count);
+  renderPager("page", page.position_count);
   renderTable("devices", page.site_ids.map(findSite), [
     ["Name", (device) => device.name, "", "name"],
     ["Last sync", (device) => (device.is_watching ? "watching as of " : "") + formatAge(device.last_sync),
@@ -373,6 +376,7 @@ function renderTables() {
 function showPage(parameter, index) {
   pageIndexes[parameter] = Math.max(0, index);
   if (parameter === "page" && index <= 0) orderId = "";
+  if (parameter === "round_page" && index <= 0) roundOrderId = "";
   if (parameter === "round_page") getElement("rounds").parentElement.scrollTop = 0;
   location.replace(`#${createParameters()}`);
   ownFragment = location.hash;
@@ -384,7 +388,7 @@ function showAddress() {
   Object.entries(INPUT_IDS_BY_PARAMETER).forEach(([name, id]) => writeInput(id, parameters[name] ?? ""));
   Object.keys(PAGER_PREFIXES).forEach((name) => { pageIndexes[name] = Math.max(0, parseInt(parameters[name]) || 0); });
   deviceSort = parameters.sort;
-  orderId = "";
+  orderId = roundOrderId = "";
   ownFragment = undefined;
   refreshReport();
 }
@@ -419,7 +423,8 @@ async function refreshReport() {
   const requestNumber = ++requestCount;
   try {
     // location.origin omits credentials in the page's URL, which fetch rejects.
-    const query = `${createParameters()}&order_id=${pageIndexes.page === 0 ? "" : orderId}`;
+    const query = `${createParameters()}&order_id=${pageIndexes.page === 0 ? "" : orderId}`
+      + `&round_order_id=${pageIndexes.round_page === 0 ? "" : roundOrderId}`;
     const response = await fetch(new URL(`fleet.json?${query}`, location.origin + location.pathname),
       { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
     if (response.status === 400) throw new Error(await response.text(), { cause: response.status });
@@ -428,6 +433,7 @@ async function refreshReport() {
     if (requestNumber !== requestCount) return;
     report = receivedReport;
     orderId = report.order_id;
+    roundOrderId = report.sync_times.order_id;
     [renderHeader, renderSyncChart, renderTables].forEach((render) => render());
   } catch (error) {
     if (requestNumber !== requestCount) return;

@@ -45,7 +45,7 @@ final class GeneratedFleet implements AdminSource {
   private final List<RoundHistory> histories = new ArrayList<>();
   private final DepotObservation observation;
   private final DepotMetrics metrics;
-  private final DeviceOrders deviceOrders = new DeviceOrders();
+  private final RowOrders rowOrders = new RowOrders();
   private volatile boolean isReady = true;
 
   GeneratedFleet() {
@@ -104,7 +104,7 @@ final class GeneratedFleet implements AdminSource {
 
   @Override
   public Report createFleetReport(DeviceQuery query) {
-    return observation.createReport(query, histories, deviceOrders);
+    return observation.createReport(query, histories, rowOrders);
   }
 
   private void addDepot(int siteId) {
@@ -140,7 +140,8 @@ final class GeneratedFleet implements AdminSource {
             sync,
             name,
             null,
-            Subscription.ALL));
+            Subscription.ALL,
+            false));
   }
 
   private void addDevice(int number) {
@@ -188,7 +189,8 @@ final class GeneratedFleet implements AdminSource {
             sync,
             depot.name(),
             refusal,
-            Subscription.ALL));
+            Subscription.ALL,
+            false));
   }
 
   /** Returns a round between 08:00 and 08:09 of today and of the 7 days before, and faster ones. */

@@ -75,7 +75,7 @@ class SyncTimesTest {
     RoundQuery query = DeviceQuery.parseQuery(rawQuery).rounds();
     return JsonFormat.formatJson(
         new SyncTimes(query, Instant.parse("2027-01-11T12:00:00Z"), members)
-            .createReport(histories));
+            .createReport(histories, new RowOrders().getOrder("")));
   }
 
   private static Round createRound(String dayAndTime, int durationMillis, int depotId) {
@@ -85,6 +85,13 @@ class SyncTimesTest {
 
   private static FleetMember createMember(int siteId, String name, Role role) {
     return new FleetMember(
-        new SiteIdentity(siteId, name, role), false, false, null, null, null, Subscription.ALL);
+        new SiteIdentity(siteId, name, role),
+        false,
+        false,
+        null,
+        null,
+        null,
+        Subscription.ALL,
+        false);
   }
 }

@@ -35,7 +35,8 @@ public record RoundHistory(int siteId, List<Round> rounds) {
    *
    * @param startMillis the depots' agreed time of its end, minus the duration
    * @param durationMillis measured on a monotonic clock: the site's, or the depot's if interrupted
-   * @param isInterrupted whether the connection ended before the site had reported
+   * @param isInterrupted whether the connection ended before the site had reported. With a duration
+   *     of 0, the entry is no round and only marks a push that was unfinished at that time.
    */
   public record Round(long startMillis, int durationMillis, int depotId, boolean isInterrupted) {
     public Round(long startMillis, int durationMillis, int depotId) {
@@ -50,6 +51,7 @@ public record RoundHistory(int siteId, List<Round> rounds) {
   /** Omits each interrupted connection of a round that the site completed on another one. */
   public Stream<Round> streamDistinctRounds() {
     return rounds.stream()
+        .filter(round -> !round.isInterrupted() || round.durationMillis() > 0)
         .filter(
             round ->
                 !round.isInterrupted()
@@ -59,10 +61,13 @@ public record RoundHistory(int siteId, List<Round> rounds) {
                                 !other.isInterrupted() && other.containsTime(round.startMillis())));
   }
 
-  /** Returns whether a round that started after {@code epochMillis} was interrupted. */
-  public boolean isInterruptedAfter(long epochMillis) {
+  /** Returns the start of the latest interrupted round or unfinished push, or 0. */
+  public long getLastInterruptionMillis() {
     return rounds.stream()
-        .anyMatch(round -> round.isInterrupted() && round.startMillis() > epochMillis);
+        .filter(Round::isInterrupted)
+        .mapToLong(Round::startMillis)
+        .max()
+        .orElse(0);
   }
 
   /**

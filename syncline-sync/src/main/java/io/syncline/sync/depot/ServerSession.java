@@ -67,6 +67,8 @@ final class ServerSession implements Link.Listener {
   /** Present from the start of a round until the device's first report. */
   private OptionalLong unreportedSinceUptimeMillis = OptionalLong.empty();
 
+  private final UnfinishedPushMarker pushMarker;
+
   private boolean acceptsPushes;
   private boolean isWatching;
   private boolean isInRound = true;
@@ -80,6 +82,7 @@ final class ServerSession implements Link.Listener {
     this.depot = depot;
     this.services = services;
     this.link = link;
+    pushMarker = new UnfinishedPushMarker(depot, link);
     rangeSender = new RangeSender(link, services, streamIds -> {});
     deliveryLag = new DeliveryLag(rangeSender);
     rangeReceiver = new RangeReceiver(link, services, null, (encoded, stored, isOwn) -> {});
@@ -260,6 +263,7 @@ final class ServerSession implements Link.Listener {
       link.close(); // The device's next session changes its subscription.
       return;
     }
+    pushMarker.runHeartbeat();
     if (!isInRound) {
       deliveryLag.runHeartbeat();
     }
@@ -288,6 +292,7 @@ final class ServerSession implements Link.Listener {
   public void onClose(@Nullable RuntimeException failure) {
     depot.removeDevice(this);
     depot.logSessionEnd(link, failure);
+    pushMarker.recordClose();
     unreportedSinceUptimeMillis.ifPresent(
         startMillis ->
             depot.recordInterruptedRound(
@@ -373,6 +378,7 @@ final class ServerSession implements Link.Listener {
     if (!acceptsPushes) {
       throw ProtocolException.forUnexpectedMessage(message);
     }
+    pushMarker.recordPush(message.getPush());
     link.processMessage(
         message,
         depot.getIngestor().receivePush(pushReceiver, message.getPush()),
@@ -417,6 +423,7 @@ final class ServerSession implements Link.Listener {
                   : status.getPendingEditCount() + " of its own edits are still unsent");
       status.setProblem(upgradeRequest);
     }
+    pushMarker.recordReport(status.build());
     if (report.getIsRoundEnd()) {
       isInRound = false;
       rangeSender.shareReads(depot::getRangeCache);

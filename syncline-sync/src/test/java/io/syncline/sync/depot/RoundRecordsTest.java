@@ -75,8 +75,7 @@ class RoundRecordsTest {
     RoundHistory history =
         RoundHistory.selectRounds(1, List.of(complete, firstConnection, interrupted));
     assertThat(history.streamDistinctRounds()).containsExactly(complete, interrupted);
-    assertThat(history.isInterruptedAfter(START_MILLIS + 5000)).isTrue();
-    assertThat(history.isInterruptedAfter(START_MILLIS + 7000)).isFalse();
+    assertThat(history.getLastInterruptionMillis()).isEqualTo(START_MILLIS + 6000);
   }
 
   @Test
