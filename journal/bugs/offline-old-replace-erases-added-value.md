@@ -20,12 +20,11 @@ By reading, `BatchReconstruction` still writes them for an INSERT that it rebuil
 
 **Still open.** The INSERT carries the columns as before in these cases:
 
-- Below feature level 5, because a depot of release 0.4.0 rejects the push.
 - The site lacks the row. `repair` appends the same records for a row that exists elsewhere, and that INSERT must write every column.
 - The REPLACE commits during a seal, or a merge meets its row before the next seal. Repeating the seal could starve it, and the merge can have copied the reset value into the row's clock.
 
 **Cost.** A batch format at level 5, and a mark in the outbox. Each such REPLACE costs one more UPDATE of the outbox. The clocks of those deleted rows are never collected. Not measured.
 
 **Tests.** `OldApplicationTest` (`offlineReplaceKeepsConcurrentValues` against plain SQLite, `concurrentEditsOfReplacedRowsConverge`, `replaceRevealsSameValueAfterCollection`,
-`replacesOfCollectedRowsConverge`, `lateReplaceKeepsConvertedValue`), `pins/offline_old_replace_erases_added_value.py`, `upgrade/old_depot_accepts_pinned_replace.py`.
+`replacesOfCollectedRowsConverge`, `lateReplaceKeepsConvertedValue`), `pins/offline_old_replace_erases_added_value.py`.
 `pins/offline_old_replace_of_unreceived_row.py` is an expected failure.
