@@ -4,10 +4,6 @@ import com.sun.jna.Function;
 import com.sun.jna.Memory;
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.NativeLong;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.OptionalLong;
 
 /** The state of the clocks that Java 17 cannot read, on Linux and macOS. */
@@ -48,14 +44,8 @@ final class PosixClocks {
     }
   }
 
-  /**
-   * Reads Linux's {@code adjtimex}. Empty also if the call or the native library fails, and under a
-   * system call filter, which can answer that call with SIGSYS.
-   */
+  /** Reads Linux's {@code adjtimex}. Empty also if the call or the native library fails. */
   static OptionalLong measureConfirmationAgeMillis() {
-    if (hasSystemCallFilter()) {
-      return OptionalLong.empty();
-    }
     try (Memory timex = new Memory(TIMEX_BYTE_COUNT)) {
       timex.clear(); // With modes=0 the call changes nothing.
       int state =
@@ -69,15 +59,6 @@ final class PosixClocks {
           : OptionalLong.empty();
     } catch (LinkageError | RuntimeException e) {
       return OptionalLong.empty();
-    }
-  }
-
-  private static boolean hasSystemCallFilter() {
-    try {
-      return Files.readAllLines(Path.of("/proc/self/status"), StandardCharsets.ISO_8859_1).stream()
-          .anyMatch(line -> line.matches("Seccomp:\\s*[1-9]"));
-    } catch (IOException e) {
-      return true;
     }
   }
 

@@ -79,7 +79,19 @@ final class SystemClock implements Clock {
 
   @Override
   public OptionalLong measureConfirmationAgeMillis() {
-    return IS_WINDOWS || IS_MAC ? OptionalLong.empty() : PosixClocks.measureConfirmationAgeMillis();
+    return IS_WINDOWS || IS_MAC || hasSystemCallFilter()
+        ? OptionalLong.empty()
+        : PosixClocks.measureConfirmationAgeMillis();
+  }
+
+  /** Such a filter can answer {@code adjtimex} with SIGSYS, which ends the process. */
+  private static boolean hasSystemCallFilter() {
+    try {
+      return Files.readAllLines(Path.of("/proc/self/status"), StandardCharsets.ISO_8859_1).stream()
+          .anyMatch(line -> line.matches("Seccomp:\\s*[1-9]"));
+    } catch (IOException e) {
+      return true;
+    }
   }
 
   @Override
