@@ -9,6 +9,7 @@ import io.syncline.cli.process.ExitCode;
 import io.syncline.cli.process.OffsetClock;
 import io.syncline.core.codec.Hash;
 import io.syncline.core.time.Clock;
+import io.syncline.pages.sqlite.DatabaseFiles;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -100,6 +101,7 @@ class RunbookTest {
     insertJob("ana", "lost");
     fleet.syncDevices("ana");
     fleet.killNode(HEADQUARTERS);
+    DatabaseFiles.deleteDatabase(root.resolve(HEADQUARTERS).resolve("log.db"));
     fleet.runCommand("restore", HEADQUARTERS, backupFile);
     fleet.executeDirectly("ana", "DELETE FROM _syncline_sealed");
     DurableFiles.deleteRecursively(root.resolve("ana/log.db"));
