@@ -38,3 +38,33 @@ None had an unexpected result, nor had about 30 new or timed scripts. One run ea
 
 By reading, `kill_voter_at_acceptance` could fail on a thread that exited during its scan of `/proc`; it now scans again.
 `failed_migrate_is_published_after_restore.py` passes without a check when its kill misses the acceptance. That is a gap, and cannot fail a run.
+
+## The barrier
+
+Those fixes added one wait per failure. The common cause is that `sync` returns when a depot has logged an edit, and that the merge, the correction and the
+links follow later. So 492 scripts synced twice, 110 slept, and `add_depot` ignored its own timeout. Merges that a depot postpones would have broken up to 228
+scripts that read a depot, and turned the edit of about 40 scripts that migrate after a push into a late one. Those are static counts.
+
+| Question | Option | Result |
+|---|---|---|
+| Where the harness reads a depot's progress | `status --json` | Not built. Links exist only in the server's memory, and opening a site can upgrade it or detect corruption, which many scripts test |
+| | The admin server | Not built. Every server would load the metrics and scan for violations |
+| | **A loopback port that an environment variable opens** | Chosen. An earlier release ignores the variable, and a refused connection tells the harness so |
+| Whether the query starts the work | Yes | Not built. It would be quicker, but would hide a depot that never merges or corrects by itself |
+| | **No** | Chosen. Once the log is merged it runs one step of the merge loop, as each heartbeat does, so that due replays are included |
+| When the harness waits | Only before a step | Not built. Scripts also read through Java clients, `sqlite3` and copies of directories, and the delays would have made those race |
+| | **Before and after** | Chosen. Without delays a small merge had normally ended before `sync` exited, so the scripts keep the state that they had |
+
+A depot is idle if it has no unadopted control record, unmerged batch, due correction, unsent edit or first connection attempt, and if its neighbors have the same heads and
+control records. The query checks each kind before those that it can cause. Depots are read one after another, so two consecutive readings must be equal.
+A restored headquarters can keep a correction due for ever, so that no longer counts after two runs on the same input.
+
+`InjectedDelays` postpones each merge, correction run and handshake between depots by 0.2 to 0.9 s, seeded by the script's and the site's names.
+The seed fixes the delays, but not the schedule of the threads. A missing wait before a direct read fails every time; one before a command that takes longer to start than the delay can still pass.
+
+The danger of a default barrier is a script that passes because its trigger, a race, is gone. The 79 scripts with threads, background processes or
+explicit locks were listed, and those whose race involves a depot were read. Three opt out, `delay_migration_commit` suspends the barrier, and it never waits while the script has a transaction on a depot.
+The scripts of `timed-scripts.txt` run as before, without barrier or delays, so postponed merges can still break those.
+
+**Wrong guess.** That dozens of scripts would need an opt-out. Of 387 scripts with several depots, proxies, watchers or threads, one failed, at a load of 60 to 110:
+the correction of `transform_chain_overflows_stack.py` exceeded the barrier's first timeout of 40 s. All 25 expected failures among them still failed.

@@ -29,7 +29,7 @@ On 32 cores, beside the other phases of `.ci/run` and other work, it took 507 s,
 
 ## `.ci/run`
 
-Three sequences run at once: Maven's tiers and the examples; the upgrades and generated migrations; and the black-box scripts, longest first.
+[One queue](ci-duration.md) has since replaced this order. Three sequences ran at once: Maven's tiers and the examples; the upgrades and generated migrations; and the black-box scripts, longest first.
 The two tiers share the `target` directories, so they do not overlap. Maven skips the modules after a failed one, even with `--fail-at-end`,
 because each depends on the one before. So CI tells it to ignore test failures, and fails the phase on any error in its log.
 
