@@ -93,7 +93,7 @@ def create_phases() -> list[Job]:
         create_phase("full-disk", FULL_DISK_COMMAND, sources="full-disk"),
         create_phase("examples", "examples/run-examples.sh"),
         create_phase("lint", "tests/system/lint"),
-        create_phase("known-issues", "tests/system/expected_failures.py"),
+        create_phase("known-issues", "tests/system/known_issues.py --check"),
         create_phase("demo", "./syncline demo"),
         create_phase(RELEASES_JOB, "tests/system/build-releases", len(RELEASES)),
         *(

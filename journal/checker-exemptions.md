@@ -1,6 +1,6 @@
 # Exemptions of the checkers
 
-An exemption that outlives its bug hides the next one. A model-run review of 0.5.0 compared each with the [known issues](../README.md#known-issues).
+An exemption that outlives its bug hides the next one. A model-run review of 0.5.0 compared each with the [known issues](../docs/known-issues.md).
 To measure the conflict checks, a temporary build ran them with and without each exemption: on CI's 51 simulator seeds, on 12 seeds with each of 0.3.0 and 0.4.0,
 and on generated histories. Rows without a result were only read. "No bug" means a documented behavior or a limit of the model.
 

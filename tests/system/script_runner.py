@@ -12,9 +12,9 @@ from functools import partial
 from pathlib import Path
 from typing import TextIO
 
-from expected_failures import OPEN_PREFIX, RACE_PREFIX, read_expected_failures, read_marked_scripts
 from fleet import get_class_path
 from job_queue import Job
+from known_issues import read_expected_failures
 from warm_jvm import SOCKET_VARIABLE, WarmJvm
 
 ROOT = Path(__file__).resolve().parent
@@ -36,13 +36,6 @@ PASSING_VERDICTS = (
 def list_scripts() -> list[str]:
     paths = [path for path in ROOT.glob("*/*.py") if path.parent.name not in NON_TEST_DIRECTORIES]
     return sorted(str(path.relative_to(ROOT)) for path in paths)
-
-
-def read_verdict_suffixes() -> dict[str, str]:
-    """Return the suffix of each script that is expected to fail."""
-    suffixes = {name: " (listed)" for names in read_expected_failures().values() for name in names}
-    suffixes |= dict.fromkeys(read_marked_scripts(RACE_PREFIX), " (race)")
-    return suffixes | dict.fromkeys(read_marked_scripts(OPEN_PREFIX), " (open)")
 
 
 def needs_releases(path: Path) -> bool:
@@ -75,7 +68,7 @@ class ScriptRunner:
         self.output = output
         self.is_control = is_control
         self.forbids_skips = forbids_skips
-        self.suffixes = {} if is_control else read_verdict_suffixes()
+        self.suffixes = {} if is_control else {name: f" ({mark})" for name, mark in read_expected_failures().items()}
         self.verdicts: dict[str, str] = {}
         self.thread_state = threading.local()
 
@@ -112,7 +105,7 @@ class ScriptRunner:
         """Return whether the run has passed."""
         failures = {name: verdict for name, verdict in sorted(self.verdicts.items()) if self.is_failure(verdict)}
         for name, verdict in failures.items():
-            remedy = "; remove it from the expected failures, or mark it as a race" * verdict.startswith("hold")
+            remedy = "; remove it from its file in known-issues/, or mark it as a race" * verdict.startswith("hold")
             print(f"FAILED {name}: {verdict}{remedy}", file=self.output)
         counts = sorted(Counter(self.verdicts.values()).items())
         print(", ".join(f"{count} {verdict}" for verdict, count in counts), file=self.output, flush=True)

@@ -19,7 +19,7 @@ import org.opentest4j.TestAbortedException;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.Interceptor.class)
 public @interface ExpectedFailure {
-  /** The bug's id in {@code tests/system/expected-failures.txt}. */
+  /** The bug's id, which names its file in {@code known-issues/}. */
   String value();
 
   /** Reports the outcome of an annotated test. */
