@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site migrates although its application saves whenever it gets the write lock. */
 @Tag("full")
@@ -115,6 +116,44 @@ class WritePauseTest {
                   laptop.getDatabase(), "SELECT customer_id, region2 FROM job"))
           .containsExactly("2|NULL");
       assertThat(trySave(fleet, laptop)).isTrue();
+    }
+  }
+
+  /** Headquarters first confirms the edits before the queued ones, and then each run's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partialConfirmationStartsNoPauseWithoutFurtherLateEdit(boolean sealsUnusedEdits) {
+    try (CorrectionFleet fleet = createFleet(WriterMode.SQL)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      fleet.editRows(laptop, "INSERT INTO job VALUES (-1, 1)");
+      fleet.pushBatches(laptop);
+      fleet.editRows(laptop, "INSERT INTO job VALUES (-2, 1)");
+      fleet.advanceTime(Duration.ofSeconds(1));
+      assertThat(pullAndUpdatePause(fleet, laptop)).isEqualTo(State.WAITING);
+      saveSql = INSERT_VISIT_SQL;
+      trySave(fleet, laptop);
+      if (sealsUnusedEdits) {
+        laptop.sealEdits();
+      }
+      correctEdits(fleet);
+      assertThat(pullAndUpdatePause(fleet, laptop)).isEqualTo(State.WAITING);
+      assertThat(trySave(fleet, laptop)).isTrue();
+      pushEdits(fleet, laptop);
+      correctEdits(fleet);
+      assertThat(pullAndUpdatePause(fleet, laptop)).isEqualTo(State.NOT_WAITING);
+    }
+  }
+
+  @Test
+  void sealedLateEditDuringWaitStartsPause() {
+    try (CorrectionFleet fleet = createFleet(WriterMode.SQL)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      trySave(fleet, laptop);
+      pushEdits(fleet, laptop);
+      pullAndUpdatePause(fleet, laptop);
+      fleet.editRows(laptop, "INSERT INTO job VALUES (-1, 1)");
+      correctEdits(fleet);
+      assertThat(pullAndUpdatePause(fleet, laptop)).isEqualTo(State.PAUSED);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.syncline.storage.migration;
 
+import io.syncline.core.partition.Subscription;
 import io.syncline.core.row.Timestamp;
 import io.syncline.pages.wal.WritePause;
 import io.syncline.storage.batch.CorrectionConfirmations;
@@ -51,6 +52,12 @@ public final class WritePauseController {
    */
   private final Map<Integer, Long> baselineClocks = new HashMap<>();
 
+  /** The wall time of the first {@link #updatePause} of the wait; the maximum without a wait. */
+  private long waitStartMillis = Long.MAX_VALUE;
+
+  /** Whether the site is known to have made a late edit since {@link #waitStartMillis}. */
+  private boolean hasEditedDuringWait;
+
   private long retryUptimeMillis;
 
   /** The limits of the pause that was active in the last {@link #updatePause}, if any. */
@@ -89,8 +96,11 @@ public final class WritePauseController {
     }
     if (wait.isEmpty()) {
       baselineClocks.clear();
+      waitStartMillis = Long.MAX_VALUE;
+      hasEditedDuringWait = false;
       return State.NOT_WAITING;
     }
+    waitStartMillis = Math.min(waitStartMillis, schema.getClock().getEpochMillis());
     int version = wait.get().version();
     long confirmedClock =
         new CorrectionConfirmations(schema.getDatabase())
@@ -101,6 +111,16 @@ public final class WritePauseController {
     }
     long baselineClock = baselineClocks.computeIfAbsent(version, unused -> confirmedClock);
     if (!wait.get().awaitsOwnEdits() || confirmedClock <= baselineClock) {
+      return State.WAITING;
+    }
+    // A confirmation can also cover only some of the edits that preceded the wait.
+    hasEditedDuringWait =
+        hasEditedDuringWait
+            || new CorrectionWait(
+                    schema, schema.findMigration(version).orElseThrow(), Subscription.ALL)
+                .hasOwnEditSince(waitStartMillis);
+    if (!hasEditedDuringWait) {
+      baselineClocks.put(version, confirmedClock);
       return State.WAITING;
     }
     return canStart && tryStartPause(version, confirmedClock) ? State.PAUSED : State.RESTARTED;
