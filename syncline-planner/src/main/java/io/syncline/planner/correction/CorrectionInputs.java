@@ -16,4 +16,12 @@ record CorrectionInputs(
     RowReader uncorrected,
     RowReader published,
     RowReader expected,
-    Iterable<Row> sentEdits) {}
+    Iterable<Row> sentEdits) {
+  /** Runs {@code work}, which changes no row, without a lock and a query for each repeated read. */
+  void runInSnapshots(Runnable work) {
+    previousShadow.runInSnapshot(
+        () ->
+            shadow.runInSnapshot(
+                () -> published.runInSnapshot(() -> expected.runInSnapshot(work))));
+  }
+}
