@@ -42,7 +42,7 @@ final class DependencyTester {
 
   private final Migration migration;
   private final Database shadow;
-  private final ShadowRun run;
+  private final Experiments experiments;
   private final Path baselineFile;
   private final Runnable interruptionCheck;
   private final List<Table> resultTables;
@@ -74,12 +74,12 @@ final class DependencyTester {
       Migration migration,
       CorrectionRecipe recipe,
       Database shadow,
-      ShadowRun run,
+      Experiments experiments,
       Path baselineFile,
       Runnable interruptionCheck) {
     this.migration = migration;
     this.shadow = shadow;
-    this.run = run;
+    this.experiments = experiments;
     this.baselineFile = baselineFile;
     this.interruptionCheck = interruptionCheck;
     resultTables =
@@ -235,7 +235,7 @@ final class DependencyTester {
     interruptionCheck.run();
     runCount++;
     boolean[] hasSucceeded = {false};
-    run.runExperiment(
+    experiments.runExperiment(
         /* ignoresConflicts= */ true,
         consumer -> forEachEdit(replacement, mask, consumer),
         result -> {

@@ -20,7 +20,26 @@ public final class CorrectionLock {
    * it if another process has the lock, unless {@code waitsForLock}.
    */
   public static boolean runCorrection(Site site, boolean waitsForLock, Consumer<Path> correction) {
-    Path file = site.getSnapshotDirectory().resolve("correction.lock");
+    return runLocked(site, "correction.lock", waitsForLock, correction);
+  }
+
+  /** Like {@link #runCorrection}, under the lock of the reviews, which does not exclude a run. */
+  public static boolean runReview(Site site, boolean waitsForLock, Consumer<Path> review) {
+    return runLocked(site, "review.lock", waitsForLock, review);
+  }
+
+  /** Like {@link #runCorrection}, under both locks. */
+  public static boolean runCorrectionAndReview(
+      Site site, boolean waitsForLock, Consumer<Path> work) {
+    boolean[] hasRun = {false};
+    runReview(site, waitsForLock, unused -> hasRun[0] = runCorrection(site, waitsForLock, work));
+    return hasRun[0];
+  }
+
+  private static boolean runLocked(
+      Site site, String lockName, boolean waitsForLock, Consumer<Path> work) {
+    Path file = site.getSnapshotDirectory().resolve(lockName);
+
     try {
       DurableFiles.createPrivateDirectory(site.getSnapshotDirectory());
       try (FileChannel lock =
@@ -31,7 +50,7 @@ public final class CorrectionLock {
         // The site's owner must be able to lock a file that root has created.
         var unused = file.toFile().setWritable(true, /* ownerOnly= */ false);
         try (ScratchDirectory scratch = ScratchDirectory.createForExport(site)) {
-          correction.accept(scratch.path());
+          work.accept(scratch.path());
         }
         return true;
       }
