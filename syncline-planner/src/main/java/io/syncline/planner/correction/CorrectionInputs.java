@@ -1,7 +1,5 @@
 package io.syncline.planner.correction;
 
-import io.syncline.storage.batch.LateEditQueue.Row;
-
 /**
  * The states from which one correction is computed.
  *
@@ -16,7 +14,7 @@ record CorrectionInputs(
     RowReader uncorrected,
     RowReader published,
     RowReader expected,
-    Iterable<Row> sentEdits) {
+    SentEdits sentEdits) {
   /** Runs {@code work}, which changes no row, without a lock and a query for each repeated read. */
   void runInSnapshots(Runnable work) {
     previousShadow.runInSnapshot(

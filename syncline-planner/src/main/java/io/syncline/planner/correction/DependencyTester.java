@@ -47,6 +47,7 @@ final class DependencyTester {
   private final Runnable interruptionCheck;
   private final List<Table> resultTables;
   private long groupId;
+  private boolean isSourceTable;
   private int runCount;
 
   /** The values that replace a candidate, in the order of use. */
@@ -101,8 +102,14 @@ final class DependencyTester {
     return runCount;
   }
 
-  /** Tests the chunk, whose candidates have {@code chunkGroupId}. */
-  void testChunk(long chunkGroupId) {
+  /**
+   * Tests the chunk, whose candidates have {@code chunkGroupId}.
+   *
+   * @param isSourceTable whether their table is a source table of a {@link SlicePlan}. A change of
+   *     such a row in the result then proves its own candidate, without codes
+   */
+  void testChunk(long chunkGroupId, boolean isSourceTable) {
+    this.isSourceTable = isSourceTable;
     groupId = chunkGroupId;
     int maxRunCount = runCount + MAX_RUNS_PER_CHUNK;
     for (Replacement replacement : Replacement.values()) {
@@ -175,6 +182,8 @@ final class DependencyTester {
               "EXISTS (SELECT 1 FROM temp.candidate JOIN temp.changed_value ON value = tracer WHERE group_id = "
                   + groupId
                   + " AND row_hash = chunk.row_hash)");
+      tracedCount +=
+          isSourceTable ? markEffective("row_hash IN (SELECT row_hash FROM temp.signature)") : 0;
     }
     return size == 0 || testCodes(replacement, size);
   }

@@ -80,6 +80,12 @@ final class LookupRows {
         uniqueNames);
   }
 
+  /** Returns whether {@link #isRetained} holds for each row of a table that no later file seeds. */
+  boolean retainsAllRows(int tableId) {
+    return tableIds.contains(tableId)
+        && foreignKeys.stream().noneMatch(key -> key.child().getId() == tableId);
+  }
+
   /** Returns whether the correction omits the DELETE of {@code row}. */
   boolean isRetained(RowId row) {
     return isGenerated(row)

@@ -11,6 +11,7 @@ import io.syncline.storage.migration.ShadowFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link CorrectionReview} and then a step of the searches, on one generation of a shadow. A
@@ -22,6 +23,7 @@ final class ReviewRun {
   private final Migration migration;
   private final int version;
   private final LateEditQueue queue;
+  private final @Nullable CorrectionCache cache;
   private final Path directory;
   private final Runnable stopCheck;
 
@@ -37,7 +39,13 @@ final class ReviewRun {
   private record Start(
       Database shadow, long generation, long generationSum, long mergeCount, long lastPartId) {}
 
-  ReviewRun(Replica replica, Migration migration, Path directory, Runnable stopCheck) {
+  ReviewRun(
+      Replica replica,
+      Migration migration,
+      @Nullable CorrectionCache cache,
+      Path directory,
+      Runnable stopCheck) {
+    this.cache = cache;
     this.replica = replica;
     this.migration = migration;
     this.directory = directory;
@@ -48,7 +56,7 @@ final class ReviewRun {
   }
 
   Outcome reviewCorrections() {
-    Corrector.deleteFiles(directory, scratchFile -> true);
+    Corrector.deleteFiles(directory);
     Path file = new ShadowFiles(replica.getSchema()).getFile(migration);
     // A run replaces the file under the write lock.
     Start start =
@@ -99,15 +107,57 @@ final class ReviewRun {
       // Without any of these, no merge can matter before the next run.
       boolean isFinal =
           !hasCorrections && LateReferences.isEmpty(start.shadow) && !review.hasLateInsert();
+      if (needsRun && cache != null) {
+        cache.addRequest(migration, review.getFlaggedRows());
+      }
       database.runInTransaction(() -> commitReview(start, listedRows, isFinal, needsRun));
     }
     if (needsRun) {
       return Outcome.NEEDS_RUN;
     }
+    boolean usesSlices = cache != null && cache.getMode() != CorrectionCache.Mode.ROWS;
+    if (cache != null) {
+      cache
+          .findWithheldEffects(migration, start.generation)
+          .ifPresent(effects -> listWithheldWrites(effects, start, shadow, experiments));
+    }
     new DiscardedWriteSearch(
             replica, migration, recipe, shadow, start.generation, experiments, directory)
-        .runStep();
+        .runStep(
+            usesSlices
+                ? Slice.findPlan(replica.getSchema(), migration, recipe, start.shadow)
+                : Optional.empty());
     return Outcome.COMPLETED;
+  }
+
+  /** Runs one step of the search that the last run has left. */
+  private void listWithheldWrites(
+      List<CauseFinder.Effect> effects, Start start, RowReader shadow, Experiments experiments) {
+    if (queue.getUntracedCount(version, LateEditQueue.Search.WITHHELD) == 0) {
+      return;
+    }
+    Path file = directory.resolve("withheld.db");
+    try (ListedRows listedRows = ListedRows.createInFile(replica, migration, file)) {
+      List<CauseFinder.Effect> newEffects =
+          effects.stream()
+              .filter(effect -> listedRows.addCase(effect.row(), effect.caseName()))
+              .toList();
+      new CauseFinder(migration, shadow, experiments, listedRows, newEffects).listCauses();
+      database.runInTransaction(
+          () ->
+              queue
+                  .findGeneration(version)
+                  .ifPresent(
+                      generation -> {
+                        listedRows.publishList();
+                        if (generation == start.generation) {
+                          queue.setUntracedCount(
+                              version,
+                              LateEditQueue.Search.WITHHELD,
+                              listedRows.getDeferredCaseCount());
+                        }
+                      }));
+    }
   }
 
   /** Returns empty unless headquarters shows exactly the corrections of the shadow's generation. */

@@ -229,7 +229,7 @@ final class RunInputs {
 
   /** Throws {@link MissingInputException} unless the run reproduces each corrected row. */
   void checkSentRows(CorrectionInputs inputs) {
-    for (LateEditQueue.Row edit : inputs.sentEdits()) {
+    for (LateEditQueue.Row edit : inputs.sentEdits().listAll()) {
       RowId row = RowId.of(edit);
       if (!inputs.published().readValues(row).equals(inputs.expected().readValues(row))) {
         recordFailedTest();

@@ -202,6 +202,13 @@ final class RunKeys implements RowKeySource {
     return renamesSurrogateKeys;
   }
 
+  /**
+   * Returns whether the execution has computed a key from other rows, or read the order of keys.
+   */
+  boolean hasNaturalKeys() {
+    return !keysByTableName.isEmpty();
+  }
+
   Set<Integer> getNewTableIds() {
     return newTableIds;
   }

@@ -1,10 +1,7 @@
 package io.syncline.planner.correction;
 
 import io.syncline.core.migration.Migration;
-import io.syncline.core.migration.ResidualEffects;
-import io.syncline.core.row.RowState;
 import io.syncline.core.row.Timestamp;
-import io.syncline.core.schema.Table;
 import io.syncline.storage.batch.LateEditQueue.Row;
 import io.syncline.storage.sqlite.Metadata;
 import java.util.Map;
@@ -31,15 +28,7 @@ final class SeenCorrections {
    * Call for each late edit of a run. An edit counts only if it postpones its author's migration.
    */
   void addLateEdit(Row edit) {
-    RowState state = edit.state();
-    Table table = migration.getCatalog().getTable(edit.tableId());
-    ResidualEffects.TableUse use =
-        migration.getResidualEffects().findTableUse(edit.tableId()).orElseThrow();
-    CorrectionComputation.streamTimes(
-            state.withCells(
-                state.cells().stream()
-                    .filter(cell -> use.usesCell(table, state.key(), cell.columnId()))
-                    .toList()))
+    CorrectionComputation.streamUsedTimes(migration, edit)
         .filter(
             time ->
                 time.siteId() > Migration.AUTHOR_SITE_ID

@@ -128,6 +128,10 @@ final class StoredKeys {
             > 0;
   }
 
+  boolean hasYieldedKey() {
+    return !yields.isEmpty();
+  }
+
   Optional<Long> readKey(long identity) {
     return shadow.queryFirst(
         "SELECT key FROM _syncline_assigned_key WHERE identity = ?",
