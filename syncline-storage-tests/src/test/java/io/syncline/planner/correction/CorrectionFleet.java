@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -40,6 +41,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.provider.Arguments;
 
 /** Replicas that exchange batches through one log. Site 1 is headquarters. */
@@ -54,6 +56,11 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   private int directoryCount;
   private boolean awaitsCorrections;
   private int identityVersion = CorrectionRecipe.LATEST_IDENTITY_VERSION;
+  private CorrectionCache.@Nullable Mode cacheMode =
+      Optional.ofNullable(System.getProperty("syncline.correction.cache"))
+          .map(name -> CorrectionCache.Mode.valueOf(name.toUpperCase(Locale.ROOT)))
+          .orElse(null);
+  private @Nullable CorrectionCache cache;
   private Consumer<Replica> stateListener = site -> {};
   private BatchLog.Coverage logCoverage = BatchLog.Coverage.COMPLETE;
 
@@ -205,8 +212,38 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   }
 
   boolean runCorrectionStep(Runnable stopCheck) {
-    return new Corrector(getHeadquarters())
-        .correctLateEdits(this::readLog, createDirectory(), stopCheck);
+    return createCorrector().correctLateEdits(this::readLog, createDirectory(), stopCheck);
+  }
+
+  /** Corrects the queued edits, and leaves the reviews due. */
+  void runCorrections() {
+    createCorrector().omitReviews().correctLateEdits(this::readLog, createDirectory(), () -> {});
+  }
+
+  /** Reviews through a connection of its own, so {@code stopCheck} can correct meanwhile. */
+  void runReviews(Runnable stopCheck) {
+    try (Replica reviewer =
+        configureReplica(Replica.open(getHeadquarters().getDatabase().getFile(), this))) {
+      new Corrector(reviewer).setCache(getCache()).reviewCorrections(createDirectory(), stopCheck);
+    }
+  }
+
+  Corrector createCorrector() {
+    return new Corrector(getHeadquarters()).setCache(getCache());
+  }
+
+  /** Restarts the corrections of headquarters with an empty cache, or without one for null. */
+  void restartCorrections(CorrectionCache.@Nullable Mode mode) {
+    cacheMode = mode;
+    cache = null;
+  }
+
+  @Nullable CorrectionCache getCache() {
+    if (cache == null && cacheMode != null) {
+      Path cacheDirectory = createDirectory();
+      cache = new CorrectionCache(() -> cacheDirectory, cacheMode);
+    }
+    return cache;
   }
 
   /** Makes the log of headquarters lack the batches that it gets in snapshots. */
@@ -234,7 +271,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
     exchangeBatches();
     correctLateEdits(() -> {});
     exchangeBatches();
-    assertThat(new Corrector(getHeadquarters()).isDue())
+    assertThat(createCorrector().isDue())
         .as("warnings=%s", listWarnings(getHeadquarters()))
         .isFalse();
   }
@@ -258,6 +295,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
         backup.resolve(ShadowFiles.DIRECTORY_NAME), restored.resolve(ShadowFiles.DIRECTORY_NAME));
     replicas.set(0, configureReplica(Replica.open(restored.resolve("data.db"), this)));
     getHeadquarters().recordRestore();
+    cache = null;
     if (isPinned) {
       getHeadquarters().getSchema().setPin(getHeadquarters().getSchema().getVersion());
     }
