@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Derives a file's {@link SlicePlan}. It accepts the statements whose effect on a row it can prove
@@ -40,6 +41,10 @@ public final class SliceProof {
 
   /** Each gives a TEXT or NULL. */
   private static final String[] TEXT_FUNCTIONS = {"lower", "upper", "trim"};
+
+  private static final String[] JOIN_WORDS = {
+    ",", "JOIN", "INNER", "LEFT", "RIGHT", "FULL", "CROSS", "NATURAL"
+  };
 
   private final Database previousDatabase;
   private final Catalog previous;
@@ -79,15 +84,32 @@ public final class SliceProof {
   }
 
   /**
-   * Returns the plan of {@code script}, or throws {@link ObstacleException}.
+   * Returns the plan of the file {@code sql}, or throws {@link ObstacleException}.
    *
-   * @param previousDatabase has the schema of {@code previous}, which the script turns into {@code
+   * @param lookupTableIds the tables that keep a row when its last user is gone
+   * @param previousDatabase has the schema of {@code previous}, which the file turns into {@code
    *     catalog}
    */
   public static SlicePlan derivePlan(
-      MigrationScript script, Database previousDatabase, Catalog previous, Catalog catalog) {
+      String sql,
+      List<Integer> writtenTableIds,
+      List<Integer> lookupTableIds,
+      Database previousDatabase,
+      Catalog previous,
+      Catalog catalog) {
     SliceProof proof = new SliceProof(previousDatabase, previous, catalog);
-    script.streamEntries().forEach(proof::checkStatement);
+    new MigrationScript(sql).streamEntries().forEach(proof::checkStatement);
+    for (int tableId : writtenTableIds) {
+      Table table = previous.findTable(tableId);
+      if (table != null && !proof.sourceTables.contains(table)) {
+        throw new ObstacleException("it can also write " + table.getName());
+      }
+    }
+    for (Table table : proof.listTables(Kind.DISTINCT)) {
+      if (!lookupTableIds.contains(table.getId())) {
+        throw new ObstacleException("nothing refers to the distinct values in " + table.getName());
+      }
+    }
     return new SlicePlan(
         List.copyOf(proof.sourceTables),
         List.copyOf(proof.joins),
@@ -126,9 +148,7 @@ public final class SliceProof {
         if (statement.getTokens().get(0).matches("INSERT")) {
           checkInsert(statement);
         } else {
-          checkUpdate(
-              UpdateStatement.parse(statement)
-                  .orElseThrow(() -> createObstacle("is no plain INSERT or UPDATE")));
+          checkUpdate(statement);
         }
       }
       case CREATE_VIEW, DROP_VIEW, DROP_INDEX, BEGIN, COMMIT, PRAGMA, QUERY, MAINTENANCE -> {}
@@ -210,8 +230,19 @@ public final class SliceProof {
         .forEach(other -> other.expressionsByName.clear());
   }
 
-  private void checkUpdate(UpdateStatement update) {
+  private void checkUpdate(SqlStatement statement) {
+    TokenCursor cursor = new TokenCursor(statement.getTokens());
+    List<Token> tokens = new ArrayList<>(cursor.readUntil("FROM"));
+    List<Token> from = cursor.skipIfAt("FROM") ? cursor.readUntil("WHERE") : List.of();
+    tokens.addAll(cursor.getRemainingTokens());
+    UpdateStatement update =
+        UpdateStatement.parse(SqlStatement.parse(RowIdentities.joinTokens(tokens)))
+            .orElseThrow(() -> createObstacle("is no plain INSERT or UPDATE"));
     Scope scope = new Scope(getTable(update.tableName()), foldCase(update.alias()));
+    if (!from.isEmpty()) {
+      checkLookup(parseScope(from), update.condition(), scope);
+    }
+
     addSource(scope.table);
     require(!scope.table.hasTrigger, "can fire a trigger");
     update.assignments().values().forEach(value -> checkExpression(value, scope));
@@ -236,8 +267,11 @@ public final class SliceProof {
     require(target.kind != Kind.EXISTING, "inserts into a table that precedes the file");
     require(!target.hasTrigger, "can fire a trigger");
     require(
-        !insert.branches().isEmpty() && !insert.resolvesConflicts(),
-        "has a conflict clause or no values");
+        !insert.branches().isEmpty()
+            && (!insert.resolvesConflicts()
+                || (statement.containsSequence("OR", "IGNORE", "INTO")
+                    && !statement.containsSequence("ON", "CONFLICT"))),
+        "replaces rows or has no values");
     if (insert.source().get(0).matches("VALUES")) {
       require(
           target.kind == Kind.EMPTY || target.kind == Kind.CONSTANT,
@@ -247,7 +281,8 @@ public final class SliceProof {
       return;
     }
     InsertStatement.Branch select = parseSelect(insert.source());
-    Scope scope = parseScope(select);
+    TokenCursor from = new TokenCursor(select.from());
+    Scope scope = parseScope(from.readUntil(JOIN_WORDS));
     addSource(scope.table);
     List<String> names =
         insert.columnList().isEmpty()
@@ -265,12 +300,40 @@ public final class SliceProof {
     for (int index = 0; index < names.size(); index++) {
       resultsByName.put(names.get(index), Expressions.removeAlias(select.results().get(index)));
     }
-    if (select.isDistinct()) {
+    if (select.isDistinct() || !select.groupTerms().isEmpty()) {
+      require(
+          !from.hasNext()
+              && (select.groupTerms().isEmpty()
+                  || listTexts(select.groupTerms()).equals(listTexts(select.results()))),
+          "groups joined rows, or selects other values than it groups by");
       checkDistinctInsert(target, resultsByName, select.where(), scope);
     } else {
+      canRemoveRows |= from.hasNext() || insert.resolvesConflicts();
+      checkJoins(from, scope);
       checkExtraction(target, resultsByName, select.where(), scope);
     }
+
     target.source = scope.table;
+  }
+
+  private static Set<String> listTexts(List<List<Token>> expressions) {
+    return expressions.stream()
+        .map(tokens -> foldCase(RowIdentities.joinTokens(tokens)))
+        .collect(Collectors.toSet());
+  }
+
+  private void checkJoins(TokenCursor from, Scope scope) {
+    while (from.hasNext()) {
+      require(
+          from.skipIfAt("JOIN")
+              || from.skipIfAt("INNER", "JOIN")
+              || from.skipIfAt("LEFT", "JOIN")
+              || from.skipIfAt("LEFT", "OUTER", "JOIN"),
+          "has a join other than JOIN or LEFT JOIN");
+      Scope inner = parseScope(from.readUntil("ON"));
+      require(from.skipIfAt("ON"), "has a join without ON");
+      checkLookup(inner, from.readUntil(JOIN_WORDS), scope);
+    }
   }
 
   /** With another affinity or collation, the stored spelling would depend on the first such row. */
@@ -394,19 +457,18 @@ public final class SliceProof {
 
   private InsertStatement.Branch parseSelect(List<Token> tokens) {
     TokenCursor cursor = new TokenCursor(tokens);
-    cursor.readUntil("GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "UNION", "EXCEPT", "INTERSECT");
+    cursor.readUntil("HAVING", "WINDOW", "ORDER", "LIMIT", "UNION", "EXCEPT", "INTERSECT");
     require(
         tokens.get(0).matches("SELECT")
             && (!cursor.hasNext()
                 || (cursor.isAt("ORDER")
                     && cursor.getRemainingTokens().stream()
                         .noneMatch(token -> token.matchesAny("(", "LIMIT")))),
-        "groups, limits or combines rows");
+        "limits or combines rows");
     return InsertStatement.parseBranches(tokens).get(0);
   }
 
-  private Scope parseScope(InsertStatement.Branch select) {
-    List<Token> from = select.from();
+  private Scope parseScope(List<Token> from) {
     require(
         !from.isEmpty()
             && from.size() <= 3
@@ -424,7 +486,15 @@ public final class SliceProof {
     List<Token> scalarTokens = new ArrayList<>();
     for (TokenCursor cursor = new TokenCursor(tokens); cursor.hasNext(); ) {
       if (RowIdentities.isAtSubquery(cursor)) {
-        checkLookup(parseSelect(cursor.readGroup()), scope);
+        InsertStatement.Branch select = parseSelect(cursor.readGroup());
+        // An alias can hide a column from the condition.
+        require(
+            select.groupTerms().isEmpty()
+                && select.results().stream()
+                    .allMatch(result -> Expressions.removeAlias(result).equals(result)),
+            "has a subquery with groups or an alias");
+        select.results().forEach(this::checkScalar);
+        checkLookup(parseScope(select.from()), select.where(), scope);
         scalarTokens.addAll(Tokenizer.tokenize("(0)"));
       } else {
         scalarTokens.add(cursor.readToken());
@@ -445,16 +515,15 @@ public final class SliceProof {
     }
   }
 
-  private void checkLookup(InsertStatement.Branch select, Scope outer) {
-    Scope inner = parseScope(select);
+  private void checkLookup(Scope inner, List<Token> condition, Scope outer) {
     SliceTable table = inner.table;
-    select.results().forEach(this::checkScalar);
-    checkScalar(select.where());
+    checkScalar(condition);
+
     if (table.kind == Kind.CONSTANT) {
       return;
     }
     require(!inner.alias.equals(outer.alias), "looks up rows that the file also updates or copies");
-    Map<String, List<Token>> operandsByName = findEqualities(select, inner, outer);
+    Map<String, List<Token>> operandsByName = findEqualities(condition, inner, outer);
     if (table.kind == Kind.DISTINCT) {
       // The row has supplied that value itself, so each slice has the row that it finds.
       require(
@@ -505,14 +574,12 @@ public final class SliceProof {
    * Returns, by the column of {@code inner}, the value of {@code outer} that each selected row has.
    */
   private static Map<String, List<Token>> findEqualities(
-      InsertStatement.Branch select, Scope inner, Scope outer) {
+      List<Token> condition, Scope inner, Scope outer) {
     Map<String, List<Token>> operandsByName = new HashMap<>();
-    List<Token> condition = select.where();
-    if (new TokenCursor(condition).readUntil("OR", "BETWEEN", "CASE").size() < condition.size()
-        || select.results().stream()
-            .anyMatch(result -> !Expressions.removeAlias(result).equals(result))) {
-      return operandsByName; // An AND need not separate conditions, and an alias can hide a column.
+    if (new TokenCursor(condition).readUntil("OR", "BETWEEN", "CASE").size() < condition.size()) {
+      return operandsByName; // An AND need not separate two conditions.
     }
+
     for (TokenCursor cursor = new TokenCursor(condition);
         cursor.hasNext();
         cursor.skipIfAt("AND")) {

@@ -92,15 +92,21 @@ final class SliceFileGenerator {
     String filter = choose("", " WHERE {in} IS NOT NULL", " WHERE {in} != 'b'", " WHERE part = 0");
     String operand =
         (random.nextInt(8) == 0 ? "upper({q}{in})" : term).replace("{q}", choose("", "job."));
+    String condition = choose("name = " + operand, operand + " = {t}.name");
     return Text.format(
-        "CREATE TABLE {t}(id INTEGER PRIMARY KEY, name %s %s); INSERT INTO {t}(name) SELECT DISTINCT %s FROM job%s;"
-            + " ALTER TABLE job ADD {t}_id INT %s; UPDATE job SET {t}_id = (SELECT id FROM {t} WHERE %s)",
+        "CREATE TABLE {t}(id INTEGER PRIMARY KEY, name %s %s); %s; ALTER TABLE job ADD {t}_id INT %s; UPDATE job SET {t}_id = %s",
         choose("TEXT", "TEXT", "TEXT", "INT"),
         choose("UNIQUE", "UNIQUE", ""),
-        term.replace("{q}", ""),
-        filter,
+        Text.format(
+            choose(
+                "INSERT INTO {t}(name) SELECT DISTINCT %s FROM job%s",
+                "INSERT OR IGNORE INTO {t}(name) SELECT DISTINCT %s FROM job%s ORDER BY 1",
+                "INSERT INTO {t}(name) SELECT %1$s FROM job%2$s GROUP BY %1$s"),
+            term.replace("{q}", ""),
+            filter),
         choose("REFERENCES {t}", "REFERENCES {t} ON DELETE SET NULL", ""),
-        choose("name = " + operand, operand + " = {t}.name"));
+        choose(
+            "(SELECT id FROM {t} WHERE " + condition + ")", "{t}.id FROM {t} WHERE " + condition));
   }
 
   private String generateBackfill() {
@@ -108,6 +114,7 @@ final class SliceFileGenerator {
             "ALTER TABLE {table} ADD {t} TEXT; UPDATE {table} SET {t} = %s",
             choose(
                 "(SELECT region FROM customer WHERE id = {table}.customer_id)",
+                "region FROM customer WHERE customer.id = customer_id",
                 "coalesce((SELECT c.region || c.code FROM customer AS c WHERE customer_id = c.id AND region != 'b'), 'none')",
                 "'x' WHERE EXISTS (SELECT 1 FROM customer WHERE customer.id = {table}.customer_id AND region = 'a')",
                 "(SELECT region FROM customer WHERE id = {table}.customer_id OR code = 'a')"))
@@ -125,14 +132,24 @@ final class SliceFileGenerator {
             "id INTEGER PRIMARY KEY, {columns}",
             "id INTEGER PRIMARY KEY, {columns}, UNIQUE({names})",
             "{columns}, PRIMARY KEY({names})");
+    String join =
+        choose(
+            "",
+            "",
+            " JOIN customer AS c ON c.id = customer_id",
+            " LEFT JOIN customer c ON customer_id = c.id AND c.code != 'b'");
+    String value =
+        choose(
+            "{in}",
+            "{in}",
+            "coalesce({in}, 0) || hex(randomblob(2))",
+            "(SELECT region FROM customer WHERE id = customer_id) || {in}");
     String insert =
         Text.format(
-            "INSERT INTO {t}({names}, owner_id, value) SELECT {key}, customer_id, %s FROM job%s",
-            choose(
-                "{in}",
-                "{in}",
-                "coalesce({in}, 0) || hex(randomblob(2))",
-                "(SELECT region FROM customer WHERE id = customer_id) || {in}"),
+            "INSERT %sINTO {t}({names}, owner_id, value) SELECT job.{key}, customer_id, %s FROM job%s%s",
+            choose("", "", "", "OR IGNORE "),
+            join.isEmpty() ? value : "coalesce(c.region, {in})",
+            join,
             choose("", " WHERE {in} NOTNULL", " WHERE {in} IN ('a', 1, 2)"));
     return Text.format(
             "CREATE TABLE {t}(%s, FOREIGN KEY({names}) REFERENCES job %s); %s%s",
