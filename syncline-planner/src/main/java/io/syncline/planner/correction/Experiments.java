@@ -57,7 +57,8 @@ final class Experiments {
     DatabaseFiles.copyPages(shadow, copy);
     try (Replica replica = ShadowRun.openCopy(copy, clock)) {
       ShadowRun.mergeEdits(replica, migration, edits, directory);
-      boolean hasSucceeded = fileRunner.runFile(replica, result, FileRunner.Mode.CHECKED).isEmpty();
+      boolean hasSucceeded =
+          fileRunner.runFile(replica, result, FileRunner.Mode.EXPERIMENT).isEmpty();
       if (!hasSucceeded && ignoresConflicts) {
         DatabaseFiles.deleteDatabase(result);
         hasSucceeded =

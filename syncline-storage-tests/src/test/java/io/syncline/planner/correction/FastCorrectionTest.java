@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +118,23 @@ class FastCorrectionTest {
       fleet.exchangeBatches();
     }
     fleet.syncAll();
+    // With two files, a further run can find what no review requests. A fast one must find it too.
+    repeatRunsAndSearches();
+  }
+
+  private void repeatRunsAndSearches() {
+    Replica headquarters = fleet.getHeadquarters();
+    LateEditQueue queue = new LateEditQueue(headquarters.getDatabase());
+    for (int version : queue.listVersions()) {
+      if (fleet.getCache() != null) {
+        fleet
+            .getCache()
+            .addRequest(headquarters.getSchema().findMigration(version).orElseThrow(), Set.of());
+      }
+      queue.recordReview(version, -1, /* needsRun= */ true);
+      queue.setUntracedCount(version, LateEditQueue.Search.DISCARDED, 1);
+    }
+    fleet.syncAll();
   }
 
   private void publishFile() {
@@ -211,19 +229,16 @@ class FastCorrectionTest {
     List<String> listedWrites =
         CorrectionFleet.queryRows(headquarters, "SELECT * FROM _syncline_missed");
     restartCorrections(null);
-    for (int version : queue.listVersions()) {
-      queue.recordReview(version, -1, /* needsRun= */ true);
-      queue.setUntracedCount(version, LateEditQueue.Search.DISCARDED, 1);
-    }
-    fleet.syncAll();
+    repeatRunsAndSearches();
+
     for (Replica site : fleet.getReplicas()) {
       assertThat(readRows(site))
           .as("siteId=%d in %s", site.getSiteId(), description)
-          .isEqualTo(rows);
+          .containsExactlyElementsOf(rows);
     }
     assertThat(CorrectionFleet.queryRows(headquarters, "SELECT * FROM _syncline_missed"))
         .as("%s", description)
-        .isEqualTo(listedWrites);
+        .containsExactlyElementsOf(listedWrites);
   }
 
   private static List<String> readRows(Replica site) {
