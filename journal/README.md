@@ -73,6 +73,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Listing by experiment](listing-by-experiment.md) | Which late writes does a file discard? |
 | [Masked writes](masked-writes.md) | How does a correction see a write that a late INSERT hides? |
 | [Correction inputs](correction-inputs.md) | When does headquarters have every edit that a correction needs? |
+| [Fast corrections](fast-corrections.md) | How does headquarters correct late edits as fast as a storm brings them? |
 | [Waiting for corrections](correction-waits.md) | How does a site avoid showing a late edit without its correction? |
 
 ## The fleet
