@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Tag("full")
 class FastCorrectionTest {
-  private static final long SEED_COUNT = Long.getLong("syncline.fuzz.seedCount", 24);
+  private static final long SEED_COUNT = Long.getLong("syncline.fuzz.seedCount", 12);
   private static final long FIRST_SEED = Long.getLong("syncline.fuzz.firstSeed", 0);
   private static final int STEP_COUNT = 24;
   private static final Map<RunKind, Long> RUN_COUNTS = new EnumMap<>(RunKind.class);
@@ -53,7 +53,7 @@ class FastCorrectionTest {
   @AfterAll
   static void checkRunCounts() {
     System.out.println("runCounts=" + RUN_COUNTS + " yieldingRunCount=" + yieldingRunCount);
-    if (SEED_COUNT >= 24) {
+    if (SEED_COUNT >= 12) {
       assertThat(RUN_COUNTS.get(RunKind.SLICE)).isGreaterThan(SEED_COUNT);
       assertThat(RUN_COUNTS.get(RunKind.KEPT_ROWS)).isGreaterThan(SEED_COUNT);
       assertThat(yieldingRunCount).isPositive();

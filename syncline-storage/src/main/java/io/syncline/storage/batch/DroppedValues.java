@@ -106,6 +106,14 @@ public final class DroppedValues {
         : row;
   }
 
+  /** Returns one line for each missed write, without the time at which it was listed. */
+  public List<String> describeMissedWrites() {
+    return database.queryList(
+        "SELECT concat_ws(' ', 'listed', table_id, hex(row_key), column_id, clock, site_id, is_insert, quote(value)) FROM "
+            + MISSED_TABLE,
+        row -> row.getString(0));
+  }
+
   public long getValueCount() {
     return database.queryLong("SELECT " + VALUE_COUNT_SQL);
   }
