@@ -120,6 +120,7 @@ class FastCorrectionTest {
     fleet.syncAll();
     // With two files, a further run can find what no review requests. A fast one must find it too.
     repeatRunsAndSearches();
+    fleet.syncAll();
   }
 
   private void repeatRunsAndSearches() {
@@ -134,7 +135,7 @@ class FastCorrectionTest {
       queue.recordReview(version, -1, /* needsRun= */ true);
       queue.setUntracedCount(version, LateEditQueue.Search.DISCARDED, 1);
     }
-    fleet.syncAll();
+    fleet.correctLateEdits(() -> {});
   }
 
   private void publishFile() {
@@ -231,14 +232,15 @@ class FastCorrectionTest {
     restartCorrections(null);
     repeatRunsAndSearches();
 
+    assertThat(CorrectionFleet.queryRows(headquarters, "SELECT * FROM _syncline_missed"))
+        .as("%s", description)
+        .containsExactlyElementsOf(listedWrites);
+    fleet.syncAll();
     for (Replica site : fleet.getReplicas()) {
       assertThat(readRows(site))
           .as("siteId=%d in %s", site.getSiteId(), description)
           .containsExactlyElementsOf(rows);
     }
-    assertThat(CorrectionFleet.queryRows(headquarters, "SELECT * FROM _syncline_missed"))
-        .as("%s", description)
-        .containsExactlyElementsOf(listedWrites);
   }
 
   private static List<String> readRows(Replica site) {
