@@ -8,7 +8,6 @@ import io.syncline.pages.btree.EntryResolver;
 import io.syncline.pages.btree.RecordBuilder;
 import io.syncline.pages.btree.RecordReader;
 import io.syncline.pages.btree.SearchKey;
-import io.syncline.pages.btree.StreamTasks;
 import io.syncline.pages.file.PageWriteAbortedException;
 import java.util.Arrays;
 import java.util.List;
@@ -18,14 +17,13 @@ import org.jspecify.annotations.Nullable;
  * Applies the operations of one key range to the snapshot's rows, and derives their records and
  * index edits. Not thread-safe.
  *
- * <p>An operation starts with the index of its source. If the key is not the table's order, it
- * follows a byte that tells whether the snapshot has the key, and the sized record of the key.
+ * <p>An operation is as {@link RowSink} stores it. If the key is not the table's order, it follows
+ * a byte that tells whether the snapshot has the key, and the sized record of the key.
  */
 final class OperationResolver implements EntryResolver, RowEditor {
   private final TableLayout layout;
   private final PlannedTable table;
   private final List<Source> sources;
-  private final StreamTasks tasks;
 
   /** Null if the planned rows are still those of the snapshot. */
   private final @Nullable EntryCursor snapshotRows;
@@ -53,15 +51,10 @@ final class OperationResolver implements EntryResolver, RowEditor {
   @SuppressWarnings("ArrayRecordComponent") // Read for each row, and never compared or modified.
   record Source(RowResolver resolver, int[] columnIndexes) {}
 
-  OperationResolver(
-      PlannedTable table,
-      List<Source> sources,
-      @Nullable EntryCursor snapshotRows,
-      StreamTasks tasks) {
+  OperationResolver(PlannedTable table, List<Source> sources, @Nullable EntryCursor snapshotRows) {
     this.table = table;
     this.sources = sources;
     this.snapshotRows = snapshotRows;
-    this.tasks = tasks;
     layout = table.layout;
     rowidIndex = layout.findRowidIndex();
     indexEditor = table.openIndexEditor();
@@ -72,17 +65,23 @@ final class OperationResolver implements EntryResolver, RowEditor {
 
   @Override
   public int resolveEntry(EditCursor edit, byte @Nullable [] planned, int offset, int size) {
-    tasks.reserveHeap(edit.getOperationSize());
     int result =
         snapshotRows == null
             ? resolveStoredRow(edit, planned, offset, size)
             : replacePlannedRow(
                 edit,
                 snapshotRows.findPayload(edit.getKey()),
-                planned == null ? null : Arrays.copyOfRange(planned, offset, offset + size));
+                extractRecord(planned, offset, size));
     rowCountChange += (isPresent ? 1 : 0) - (planned != null ? 1 : 0);
     hasInserted |= isPresent && !isStored;
     return result;
+  }
+
+  /** Returns an array with only the record, which is {@code source} for a large one. */
+  static byte @Nullable [] extractRecord(byte @Nullable [] source, int offset, int size) {
+    return source == null || size == source.length
+        ? source
+        : Arrays.copyOfRange(source, offset, offset + size);
   }
 
   private int resolveStoredRow(EditCursor edit, byte @Nullable [] stored, int offset, int size) {
@@ -139,7 +138,14 @@ final class OperationResolver implements EntryResolver, RowEditor {
     }
     editedRow.clearValues(key.getRowid());
 
-    Source source = sources.get((int) operation.readVarint());
+    int header = (int) operation.readVarint();
+    if (header % 2 == 1) {
+      int valueSize = (int) operation.readVarint();
+      table.context.tasks().reserveHeap(valueSize);
+      operation =
+          new ByteReader(table.context.space().readValue((int) operation.readVarint(), valueSize));
+    }
+    Source source = sources.get(header / 2);
     columnIndexes = source.columnIndexes;
     source.resolver.resolveRow(operation, this);
 

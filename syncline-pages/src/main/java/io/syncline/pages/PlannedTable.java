@@ -1,9 +1,7 @@
 package io.syncline.pages;
 
-import io.syncline.core.codec.ByteWriter;
 import io.syncline.core.value.Value;
 import io.syncline.pages.OperationResolver.Source;
-import io.syncline.pages.btree.EditCursor;
 import io.syncline.pages.btree.EditSet;
 import io.syncline.pages.btree.EntryCursor;
 import io.syncline.pages.btree.PlannedPages;
@@ -11,7 +9,6 @@ import io.syncline.pages.btree.PlannedTree;
 import io.syncline.pages.btree.RecordBuilder;
 import io.syncline.pages.btree.RecordReader;
 import io.syncline.pages.btree.SearchKey;
-import io.syncline.pages.file.PageWriteAbortedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -67,54 +64,20 @@ final class PlannedTable {
     boolean isDetached = rows.isDetached();
     try (EditSet located = rows.createEditSet(context.space())) {
       if (rowidIndex != null) {
-        locateRows(operations, rowidIndex, located);
+        maxStoredRowid =
+            Math.max(maxStoredRowid, findMaxRowid(rows.openSnapshotCursor()).orElse(0));
+        maxAssignedRowid =
+            new RowidSorter(rowidIndex, context, operations, located)
+                .sortOperations(Math.max(maxAssignedRowid, maxStoredRowid));
       }
       rows.applyEdits(
           rowidIndex != null ? located : operations,
           () ->
-              new OperationResolver(
-                  this, sources, isDetached ? rows.openSnapshotCursor() : null, context.tasks()));
+              new OperationResolver(this, sources, isDetached ? rows.openSnapshotCursor() : null));
     }
     context
         .tasks()
         .runEach(indexes.stream().filter(IndexStream::hasEdits).toList(), IndexStream::applyEdits);
-  }
-
-  /** Sorts the operations by rowid, in the form that {@link OperationResolver} reads. */
-  private void locateRows(EditSet operations, IndexStream index, EditSet located) {
-    RowidLookup stored = new RowidLookup(index.layout, index.tree.openSnapshotCursor());
-    RowidLookup planned =
-        index.tree.isDetached()
-            ? new RowidLookup(index.layout, index.tree.openPlannedCursor())
-            : null;
-    maxStoredRowid = Math.max(maxStoredRowid, findMaxRowid(rows.openSnapshotCursor()).orElse(0));
-    maxAssignedRowid = Math.max(maxAssignedRowid, maxStoredRowid);
-    ByteWriter operation = new ByteWriter();
-    try (EditSet.Writer oldRows = located.openWriter(context.bufferSize());
-        EditSet.Writer newRows = located.openWriter(context.bufferSize())) {
-      for (EditCursor edit = operations.openCursor(); edit.advance(); ) {
-        context.tasks().reserveHeap(edit.getOperationSize());
-        SearchKey key = edit.getKey();
-        boolean isStored = stored.tryLoadRowid(key);
-        boolean isNew = !isStored && (planned == null || !planned.tryLoadRowid(key));
-        if (isNew) {
-          key.setRowid(assignRowid());
-        }
-        operation.clear();
-        operation.writeByte(isStored ? 1 : 0);
-        operation.writeVarint(key.getRecordSize());
-        operation.writeBytes(key.getRecord(), 0, key.getRecordSize());
-        operation.writeBytes(edit.getOperation(), 0, edit.getOperationSize());
-        (isNew ? newRows : oldRows).addEdit(key, operation.getBuffer(), operation.getSize());
-      }
-    }
-  }
-
-  private long assignRowid() {
-    if (maxAssignedRowid == Long.MAX_VALUE) {
-      throw new PageWriteAbortedException("table " + layout.name + " has the greatest rowid");
-    }
-    return ++maxAssignedRowid;
   }
 
   static OptionalLong findMaxRowid(EntryCursor cursor) {

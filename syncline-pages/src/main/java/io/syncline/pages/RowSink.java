@@ -6,6 +6,7 @@ import io.syncline.pages.btree.EditSet;
 import io.syncline.pages.btree.RecordBuilder;
 import io.syncline.pages.btree.SearchKey;
 import io.syncline.pages.btree.StreamTasks;
+import io.syncline.pages.sort.SortSpace;
 import java.util.List;
 
 /**
@@ -17,13 +18,17 @@ public final class RowSink implements AutoCloseable {
   private final TableLayout layout;
   private final int sourceIndex;
   private final EditSet.Writer writer;
+  private final SortSpace space;
   private final SearchKey searchKey = new SearchKey();
   private final RecordBuilder builder = new RecordBuilder();
 
-  /** The source's index and the caller's bytes. */
+  /**
+   * Twice the source's index and the caller's bytes; or one more, and their size and identifier.
+   */
   private final ByteWriter storedOperation = new ByteWriter();
 
-  RowSink(TableLayout layout, int sourceIndex, EditSet.Writer writer) {
+  RowSink(TableLayout layout, int sourceIndex, EditSet.Writer writer, SortSpace space) {
+    this.space = space;
     this.layout = layout;
     this.sourceIndex = sourceIndex;
     this.writer = writer;
@@ -50,8 +55,14 @@ public final class RowSink implements AutoCloseable {
   private void addOperation(SearchKey key, ByteWriter operation) {
     StreamTasks.checkRecordSize(operation.getSize());
     storedOperation.clear();
-    storedOperation.writeVarint(sourceIndex);
-    storedOperation.writeBytes(operation.getBuffer(), 0, operation.getSize());
+    if (space.isLargeValue(operation.getSize())) {
+      storedOperation.writeVarint(2L * sourceIndex + 1);
+      storedOperation.writeVarint(operation.getSize());
+      storedOperation.writeVarint(space.storeValue(operation.getBuffer(), operation.getSize()));
+    } else {
+      storedOperation.writeVarint(2L * sourceIndex);
+      storedOperation.writeBytes(operation.getBuffer(), 0, operation.getSize());
+    }
     writer.addEdit(key, storedOperation.getBuffer(), storedOperation.getSize());
   }
 

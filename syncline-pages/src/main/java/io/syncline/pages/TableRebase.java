@@ -8,7 +8,6 @@ import io.syncline.pages.btree.EntryResolver;
 import io.syncline.pages.btree.RecordBuilder;
 import io.syncline.pages.btree.RecordReader;
 import io.syncline.pages.btree.SearchKey;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,7 @@ final class TableRebase {
       byte[] previous = previousRows.findPayload(edit.getKey());
       indexEditor.replaceRecord(
           edit.getKey().getRowid(),
-          planned == null ? null : Arrays.copyOfRange(planned, offset, offset + size),
+          OperationResolver.extractRecord(planned, offset, size),
           previous);
       table.recordRows((previous != null ? 1 : 0) - (planned != null ? 1 : 0), false);
       byte[] present = presentRows.findPayload(edit.getKey());

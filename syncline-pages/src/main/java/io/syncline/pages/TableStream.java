@@ -49,7 +49,10 @@ final class TableStream {
     sources.add(createSource(resolver, columnNames));
     columnNamesBySource.add(columnNames);
     return new RowSink(
-        table.layout, sources.size() - 1, pendingOperations.openWriter(context.bufferSize()));
+        table.layout,
+        sources.size() - 1,
+        pendingOperations.openWriter(context.bufferSize()),
+        context.space());
   }
 
   private Source createSource(RowResolver resolver, List<String> columnNames) {

@@ -67,7 +67,11 @@ final class StreamFuzzer implements AutoCloseable {
   StreamFuzzer(Path directory, long seed, Executor executor) throws IOException {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     int pageSize = 512 << (random.nextInt(3) > 0 ? 0 : random.nextInt(8));
-    file = new LiveFile(directory, pageSize, random.nextInt(4) == 0 ? random.nextInt(33) : 0);
+    file =
+        new LiveFile(
+            directory,
+            pageSize,
+            random.nextInt(4) == 0 ? random.nextInt(pageSize == 512 ? 33 : 256) : 0);
     tableKind = random.nextInt(TABLES.size());
     maxBodySize = random.nextBoolean() ? 3 * pageSize : 1 + chooseSize(random, pageSize);
     keyCount = 5 + random.nextInt(Math.min(5000, 1_000_000 / maxBodySize));

@@ -2,10 +2,13 @@ package io.syncline.pages.btree;
 
 import io.syncline.core.codec.ByteWriter;
 import io.syncline.pages.file.BigEndian;
+import io.syncline.pages.file.PageWriteAbortedException;
 import io.syncline.pages.sort.RecordSorter;
 import io.syncline.pages.sort.RecordWriter;
 import io.syncline.pages.sort.SortSpace;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +18,18 @@ import org.jspecify.annotations.Nullable;
  * key. Its value is the operation, after the size and the record of an index key.
  */
 public final class EditSet implements AutoCloseable {
+  /** Each range keeps a few pages or a run on the heap until all have ended. */
+  private static final int MAX_RANGE_COUNT = 64;
+
+  /** Every thread that sorts or merges keys holds several copies of one. */
+  private static final long MAX_KEY_SIZE = Runtime.getRuntime().maxMemory() / 200;
+
   final RecordSorter sorter;
   final @Nullable KeyOrder keyOrder;
+
+  /** The sort keys from {@code start} to {@code end}, exclusive. Null is no bound. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  public record Range(byte @Nullable [] start, byte @Nullable [] end) {}
 
   /** Adds edits, which the set has once the writer is closed. Not thread-safe. */
   public final class Writer implements AutoCloseable {
@@ -37,6 +50,13 @@ public final class EditSet implements AutoCloseable {
         BigEndian.writeInt(rowidBytes, Integer.BYTES, (int) key.rowid);
         records.addRecord(rowidBytes, 0, Long.BYTES, operation, 0, size);
         return;
+      }
+      if (key.recordSize > MAX_KEY_SIZE) {
+        throw new PageWriteAbortedException(
+            "an index entry has "
+                + key.recordSize
+                + " bytes, and the heap permits "
+                + MAX_KEY_SIZE);
       }
       keys.size = 0;
       keys.appendKey(key.record, 0, key.recordSize);
@@ -65,6 +85,24 @@ public final class EditSet implements AutoCloseable {
 
   public EditCursor openCursor() {
     return new EditCursor(this, null, null);
+  }
+
+  /** Opens the keys of one of the ranges that {@link #splitRanges} has returned. */
+  public EditCursor openCursor(Range range) {
+    return new EditCursor(this, range.start, range.end);
+  }
+
+  /** Divides the keys into at most about 64 ascending ranges of at least {@code minSize} bytes. */
+  public List<Range> splitRanges(long minSize) {
+    List<Range> ranges = new ArrayList<>();
+    byte[] start = null;
+    for (byte[] end :
+        sorter.splitKeys(null, null, Math.max(minSize, getByteCount() / MAX_RANGE_COUNT))) {
+      ranges.add(new Range(start, end));
+      start = end;
+    }
+    ranges.add(new Range(start, null));
+    return ranges;
   }
 
   public boolean isEmpty() {

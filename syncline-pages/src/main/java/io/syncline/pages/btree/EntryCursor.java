@@ -59,14 +59,19 @@ public final class EntryCursor {
     return hasKey(key);
   }
 
+  /** Succeeds for a key after the previous entry, up to the leaf's end or the present entry. */
   private boolean trySeekInLeaf(SearchKey key) {
-    if (depth < 0 || depth != reader.getLeafDepth()) {
+    int leafDepth = reader.getLeafDepth();
+    if (leafDepth < 0 || reader.getPage(leafDepth).cellCount == 0) {
       return false;
     }
-    TreePage leaf = reader.getPage(depth);
-    int previousIndex = Math.max(0, indexes[depth] - 1);
-    if (reader.compareKey(key, leaf, leaf.getCellOffset(leaf.cellCount - 1)) > 0
-        || reader.compareKey(key, leaf, leaf.getCellOffset(previousIndex)) <= 0) {
+    TreePage leaf = reader.getPage(leafDepth);
+    int previousIndex = Math.max(0, indexes[leafDepth] - 1);
+    if (reader.compareKey(key, leaf, leaf.getCellOffset(previousIndex)) <= 0) {
+      return false;
+    } else if (depth != leafDepth) {
+      return depth < 0 || reader.compareKey(key, reader.getPage(depth), getCellOffset()) <= 0;
+    } else if (reader.compareKey(key, leaf, leaf.getCellOffset(leaf.cellCount - 1)) > 0) {
       return false;
     }
     indexes[depth] = reader.searchNearbyCells(key, leaf, previousIndex + 1);

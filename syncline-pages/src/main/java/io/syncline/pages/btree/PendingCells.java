@@ -87,9 +87,13 @@ final class PendingCells {
     return getSpace(count) > 2 * format.getCapacity(isLeaf);
   }
 
-  /** Returns the number of cells for a full first page. */
+  /**
+   * Returns the number of cells for a full first page. A leaf keeps some slack, without which
+   * nearly every later edit would split it.
+   */
   int countFullPageCells() {
-    return countPageCells(format.getCapacity(isLeaf));
+    int capacity = format.getCapacity(isLeaf);
+    return countPageCells(isLeaf ? capacity - capacity / (format.isTable ? 32 : 16) : capacity);
   }
 
   /** Returns the number of cells for the first page, if all are divided evenly among pages. */

@@ -1,8 +1,8 @@
 package io.syncline.pages.btree;
 
+import io.syncline.pages.btree.EditSet.Range;
 import io.syncline.pages.file.PageSource;
 import io.syncline.pages.sort.SortSpace;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +13,6 @@ import org.jspecify.annotations.Nullable;
  * their changes, which {@link #visitChanges} reports. Used by one task at a time.
  */
 public final class PlannedTree {
-  /** Each range keeps a few pages on the heap until all have ended. */
-  private static final int MAX_RANGE_COUNT = 64;
-
-  /** Converts the task pool's number of edits in a range to bytes. */
-  private static final int BYTES_PER_EDIT = 256;
-
   final PlannedPages pages;
   final int rootPageNumber;
   final TreeFormat format;
@@ -89,28 +83,19 @@ public final class PlannedTree {
       return;
     }
     boolean isFirst = diff == null;
-    List<byte @Nullable []> bounds = new ArrayList<>();
-    bounds.add(null);
     if (isFirst) {
       diff = pages.detachTree(this);
-      long rangeSize =
-          Math.max(
-              (long) BYTES_PER_EDIT * pages.tasks.getRangeSize(),
-              edits.getByteCount() / MAX_RANGE_COUNT);
-      bounds.addAll(edits.sorter.splitKeys(null, null, rangeSize));
     }
-    bounds.add(null);
-
-    @Nullable TreeWriter[] ranges = new TreeWriter[bounds.size() - 1];
+    List<Range> ranges =
+        isFirst ? edits.splitRanges(pages.tasks.getMinRangeSize()) : List.of(new Range(null, null));
+    @Nullable TreeWriter[] results = new TreeWriter[ranges.size()];
     pages.tasks.runEach(
-        ranges.length,
-        index ->
-            ranges[index] =
-                rewriteRange(edits, bounds.get(index), bounds.get(index + 1), isFirst, resolvers));
+        results.length,
+        index -> results[index] = rewriteRange(edits, ranges.get(index), isFirst, resolvers));
 
     PagePool pool = new PagePool(pages);
     TreeWriter writer = null;
-    for (TreeWriter range : ranges) {
+    for (TreeWriter range : results) {
       if (range != null) {
         writer = writer != null ? writer : new TreeWriter(pages, pool, format);
         writer.addContents(range);
@@ -124,11 +109,9 @@ public final class PlannedTree {
 
   /** The bounds are sort keys, and the range in the tree starts at the first edit after each. */
   private @Nullable TreeWriter rewriteRange(
-      EditSet edits,
-      byte @Nullable [] startBound,
-      byte @Nullable [] endBound,
-      boolean readsSnapshot,
-      Supplier<EntryResolver> resolvers) {
+      EditSet edits, Range range, boolean readsSnapshot, Supplier<EntryResolver> resolvers) {
+    byte[] startBound = range.start();
+    byte[] endBound = range.end();
     SearchKey start = startBound == null ? null : findFirstKey(edits, startBound, endBound);
     if (startBound != null && start == null) {
       return null;
@@ -140,7 +123,7 @@ public final class PlannedTree {
                 this,
                 openReader(readsSnapshot ? pages.store : pages),
                 readsSnapshot ? pages.overflowOwners : null,
-                new EditCursor(edits, startBound, endBound),
+                edits.openCursor(range),
                 resolver)
             .rewriteRange(start, end);
     resolver.close();

@@ -17,6 +17,8 @@ public final class StreamTasks {
 
   private static final long MAX_PARALLEL_RECORD_SIZE = MAX_RECORD_SIZE / 32;
 
+  private static final int BYTES_PER_EDIT = 256;
+
   private final TaskPool pool;
   private final ReentrantLock largeRecordLock = new ReentrantLock();
   private volatile boolean hasLostFrames;
@@ -41,8 +43,9 @@ public final class StreamTasks {
     }
   }
 
-  int getRangeSize() {
-    return pool.getRangeSize();
+  /** Returns the bytes of edits that are worth a task. */
+  public long getMinRangeSize() {
+    return (long) BYTES_PER_EDIT * pool.getRangeSize();
   }
 
   /** Returns whether a task has noticed lost frames since the last call. */
@@ -61,7 +64,7 @@ public final class StreamTasks {
     runEach(elements.size(), index -> work.accept(elements.get(index)));
   }
 
-  void runEach(int count, IntConsumer work) {
+  public void runEach(int count, IntConsumer work) {
     releaseHeap();
     pool.runRanges(count, 1, (start, end) -> runTask(() -> work.accept(start)));
     if (hasLostFrames) {

@@ -135,7 +135,7 @@ final class TreeDiff {
             key.setRowid(page.getRowid(offset));
             page.listOverflowPages(offset, reader.overflowPages);
           } else {
-            key.setRecord(reader.readPayload(page, offset), page.getPayloadSize(offset));
+            loadKey(reader.readPayload(page, offset), key);
           }
           if (source == tree.pages.store) {
             tree.pages.overflowOwners.putValues(reader.overflowPages, pageNumber);
@@ -149,6 +149,22 @@ final class TreeDiff {
         }
       }
     }
+  }
+
+  /** The rows of a WITHOUT ROWID table can be much larger than their keys. */
+  private void loadKey(byte[] payload, SearchKey key) {
+    KeyOrder keyOrder = tree.keyOrder;
+    KeyOrder uniqueOrder = tree.uniqueOrder;
+    if (keyOrder == null || uniqueOrder == null || payload.length <= tree.format.maxLocalSize) {
+      key.setRecord(payload, payload.length);
+      return;
+    }
+    RecordReader fields = new RecordReader(keyOrder.fields.length);
+    fields.parseRecord(payload, 0, payload.length);
+    RecordBuilder builder = new RecordBuilder();
+    builder.copyFields(fields, 0, uniqueOrder.fields.length);
+    byte[] record = builder.buildRecord();
+    key.setRecord(record, record.length);
   }
 
   /** Returns whether one of the {@code added} pages is among {@code clientPages}. */

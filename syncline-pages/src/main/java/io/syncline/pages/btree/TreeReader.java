@@ -83,9 +83,25 @@ final class TreeReader {
     if (order == null) {
       return Long.compare(key.rowid, page.getRowid(cellOffset));
     }
-    return page.getPayloadSize(cellOffset) <= format.maxLocalSize
-        ? order.compareKey(key.record, page.bytes, page.getPayloadOffset(cellOffset))
+    int size = page.getPayloadSize(cellOffset);
+    int offset = page.getPayloadOffset(cellOffset);
+    return size <= format.maxLocalSize
+            || hasKeyFields(key.record, page.bytes, offset, format.getLocalSize(size))
+        ? order.compareKey(key.record, page.bytes, offset)
         : order.compareKey(key.record, page.readPayload(cellOffset, null), 0);
+  }
+
+  /** Returns whether the first {@code size} bytes of a record have as many fields as the key. */
+  private static boolean hasKeyFields(byte[] key, byte[] record, int offset, int size) {
+    long end = Varints.readValue(record, offset);
+    int typeOffset = Varints.skipValue(record, offset);
+    for (int keyOffset = Varints.skipValue(key, 0);
+        keyOffset < Varints.readValue(key, 0) && end <= size;
+        keyOffset = Varints.skipValue(key, keyOffset)) {
+      end += SerialTypes.getSize(SerialTypes.readType(record, typeOffset));
+      typeOffset = Varints.skipValue(record, typeOffset);
+    }
+    return end <= size;
   }
 
   /** Returns the first index from {@code start} to {@code end} whose cell is at least the key. */

@@ -78,7 +78,7 @@ public final class RecordCursor {
         if (fileBytes.length < block.size()) {
           fileBytes = new byte[block.size() + space.blockSize / 16];
         }
-        space.readBlock(block, fileBytes);
+        space.readBlock(block, fileBytes, 0);
       }
       bytes = heapBytes != null ? heapBytes : fileBytes;
       blockSize = block.size();

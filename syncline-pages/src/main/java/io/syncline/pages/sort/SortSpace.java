@@ -1,5 +1,6 @@
 package io.syncline.pages.sort;
 
+import com.github.luben.zstd.ZstdException;
 import io.syncline.pages.file.PageWriteAbortedException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -8,7 +9,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SortSpace implements AutoCloseable {
   private static final int MAX_BLOCK_SIZE = 16 << 10;
+  private static final int VALUE_BLOCK_SIZE = 120 << 10;
+  private static final byte[] NO_KEY = new byte[0];
 
   /** A channel copies each call's bytes to native memory, which its thread then keeps. */
   private static final int MAX_TRANSFER_SIZE = 256 << 10;
@@ -31,11 +39,14 @@ public final class SortSpace implements AutoCloseable {
   private final Path directory;
   private final AtomicLong availableHeapSize;
   private final AtomicLong fileSize = new AtomicLong();
+  private final Queue<BlockCodec> idleCodecs = new ConcurrentLinkedQueue<>();
+  private final List<List<Block>> values = new ArrayList<>();
   private @Nullable FileChannel file;
 
-  /** Whole records, in {@code bytes} or else at {@code position} in the file. */
+  /** Whole records, in {@code bytes} or else compressed at {@code position} in the file. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record Block(byte[] keyPrefix, byte @Nullable [] bytes, long position, int size) {}
+  record Block(
+      byte[] keyPrefix, byte @Nullable [] bytes, int size, long position, int storedSize) {}
 
   /** Keeps up to {@code maxHeapSize} bytes on the heap. Each open cursor adds up to a quarter. */
   public SortSpace(Path directory, long maxHeapSize) {
@@ -50,35 +61,86 @@ public final class SortSpace implements AutoCloseable {
     return fileSize.get();
   }
 
-  Block storeBlock(byte[] keyPrefix, byte[] source, int size) {
-    if (availableHeapSize.addAndGet(-size) >= 0) {
-      return new Block(keyPrefix, Arrays.copyOf(source, size), 0, size);
-    }
-    availableHeapSize.addAndGet(size);
-    long position = fileSize.getAndAdd(size);
-    try {
-      for (int offset = 0; offset < size; ) {
-        offset += getFile().write(wrapBytes(source, offset, size), position + offset);
-      }
-    } catch (IOException e) {
-      throw createError(e);
-    }
-    return new Block(keyPrefix, null, position, size);
+  /** Returns whether a value is better stored by {@link #storeValue} than copied with a sort. */
+  public boolean isLargeValue(int size) {
+    return size > 4 * blockSize;
   }
 
-  /** Reads a block of the file into the start of {@code target}. */
-  void readBlock(Block block, byte[] target) {
+  /** Keeps the first {@code size} bytes until the space is closed, and returns their identifier. */
+  public int storeValue(byte[] source, int size) {
+    List<Block> blocks = new ArrayList<>();
+    for (int offset = 0; offset < size; offset += VALUE_BLOCK_SIZE) {
+      blocks.add(storeBlock(NO_KEY, source, offset, Math.min(VALUE_BLOCK_SIZE, size - offset)));
+    }
+    synchronized (values) {
+      values.add(blocks);
+      return values.size() - 1;
+    }
+  }
+
+  /** Returns a copy of the {@code size} bytes that {@link #storeValue} has stored. */
+  public byte[] readValue(int valueId, int size) {
+    List<Block> blocks;
+    synchronized (values) {
+      blocks = values.get(valueId);
+    }
+    byte[] value = new byte[size];
+    int offset = 0;
+    for (Block block : blocks) {
+      if (block.bytes != null) {
+        System.arraycopy(block.bytes, 0, value, offset, block.size);
+      } else {
+        readBlock(block, value, offset);
+      }
+      offset += block.size;
+    }
+    return value;
+  }
+
+  Block storeBlock(byte[] keyPrefix, byte[] source, int start, int size) {
+    if (availableHeapSize.addAndGet(-size) >= 0) {
+      return new Block(keyPrefix, Arrays.copyOfRange(source, start, start + size), size, 0, 0);
+    }
+    availableHeapSize.addAndGet(size);
+    BlockCodec codec = takeCodec();
     try {
-      for (int offset = 0; offset < block.size; ) {
-        int count = getFile().read(wrapBytes(target, offset, block.size), block.position + offset);
+      byte[] stored = codec.getBuffer(size);
+      int storedSize = codec.compressBlock(source, start, size, stored);
+      long position = fileSize.getAndAdd(storedSize);
+      for (int offset = 0; offset < storedSize; ) {
+        offset += getFile().write(wrapBytes(stored, offset, storedSize), position + offset);
+      }
+      return new Block(keyPrefix, null, size, position, storedSize);
+    } catch (IOException | ZstdException e) {
+      throw createError(e);
+    } finally {
+      idleCodecs.add(codec);
+    }
+  }
+
+  /** Reads a block of the file into {@code target}, from {@code start} on. */
+  void readBlock(Block block, byte[] target, int start) {
+    BlockCodec codec = takeCodec();
+    try {
+      byte[] stored = codec.getBuffer(block.size);
+      for (int offset = 0; offset < block.storedSize; ) {
+        int count =
+            getFile().read(wrapBytes(stored, offset, block.storedSize), block.position + offset);
         if (count < 0) {
           throw new EOFException("position=" + block.position);
         }
         offset += count;
       }
-    } catch (IOException e) {
+      codec.decompressBlock(stored, block.storedSize, target, start);
+    } catch (IOException | ZstdException e) {
       throw createError(e);
+    } finally {
+      idleCodecs.add(codec);
     }
+  }
+
+  private BlockCodec takeCodec() {
+    return Objects.requireNonNullElseGet(idleCodecs.poll(), BlockCodec::new);
   }
 
   void releaseBlock(Block block) {
@@ -103,13 +165,15 @@ public final class SortSpace implements AutoCloseable {
     return file;
   }
 
-  private PageWriteAbortedException createError(IOException cause) {
+  private PageWriteAbortedException createError(Exception cause) {
     return new PageWriteAbortedException("cannot sort in a temporary file in " + directory, cause);
   }
 
   /** Deletes the file. */
   @Override
   public synchronized void close() {
+    idleCodecs.forEach(BlockCodec::close);
+    idleCodecs.clear();
     try {
       if (file != null) {
         file.close();

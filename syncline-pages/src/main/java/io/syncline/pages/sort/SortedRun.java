@@ -70,7 +70,7 @@ final class SortedRun {
   void appendBlock(byte[] source, int size) {
     int keyOffset = getKeyOffset(source, 0);
     int prefixEnd = keyOffset + Math.min(MAX_KEY_PREFIX_SIZE, readSize(source, 0));
-    blocks.add(space.storeBlock(Arrays.copyOfRange(source, keyOffset, prefixEnd), source, size));
+    blocks.add(space.storeBlock(Arrays.copyOfRange(source, keyOffset, prefixEnd), source, 0, size));
     maxBlockSize = Math.max(maxBlockSize, size);
   }
 
