@@ -1,6 +1,5 @@
 package io.syncline.pages.sort;
 
-import com.github.luben.zstd.ZstdException;
 import io.syncline.pages.file.PageWriteAbortedException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,9 +11,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -39,14 +35,13 @@ public final class SortSpace implements AutoCloseable {
   private final Path directory;
   private final AtomicLong availableHeapSize;
   private final AtomicLong fileSize = new AtomicLong();
-  private final Queue<BlockCodec> idleCodecs = new ConcurrentLinkedQueue<>();
   private final List<List<Block>> values = new ArrayList<>();
   private @Nullable FileChannel file;
 
-  /** Whole records, in {@code bytes} or else compressed at {@code position} in the file. */
+  /** Whole records, in {@code bytes} or else at {@code position} in the file. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
   record Block(
-      byte[] keyPrefix, byte @Nullable [] bytes, int size, long position, int storedSize) {}
+      byte[] keyPrefix, byte @Nullable [] bytes, int size, long position) {}
 
   /** Keeps up to {@code maxHeapSize} bytes on the heap. Each open cursor adds up to a quarter. */
   public SortSpace(Path directory, long maxHeapSize) {
@@ -99,48 +94,33 @@ public final class SortSpace implements AutoCloseable {
 
   Block storeBlock(byte[] keyPrefix, byte[] source, int start, int size) {
     if (availableHeapSize.addAndGet(-size) >= 0) {
-      return new Block(keyPrefix, Arrays.copyOfRange(source, start, start + size), size, 0, 0);
+      return new Block(keyPrefix, Arrays.copyOfRange(source, start, start + size), size, 0);
     }
     availableHeapSize.addAndGet(size);
-    BlockCodec codec = takeCodec();
+    long position = fileSize.getAndAdd(size);
     try {
-      byte[] stored = codec.getBuffer(size);
-      int storedSize = codec.compressBlock(source, start, size, stored);
-      long position = fileSize.getAndAdd(storedSize);
-      for (int offset = 0; offset < storedSize; ) {
-        offset += getFile().write(wrapBytes(stored, offset, storedSize), position + offset);
+      for (int count = 0; count < size; ) {
+        count += getFile().write(wrapBytes(source, start + count, start + size), position + count);
       }
-      return new Block(keyPrefix, null, size, position, storedSize);
-    } catch (IOException | ZstdException e) {
+    } catch (IOException e) {
       throw createError(e);
-    } finally {
-      idleCodecs.add(codec);
     }
+    return new Block(keyPrefix, null, size, position);
   }
 
   /** Reads a block of the file into {@code target}, from {@code start} on. */
   void readBlock(Block block, byte[] target, int start) {
-    BlockCodec codec = takeCodec();
     try {
-      byte[] stored = codec.getBuffer(block.size);
-      for (int offset = 0; offset < block.storedSize; ) {
-        int count =
-            getFile().read(wrapBytes(stored, offset, block.storedSize), block.position + offset);
-        if (count < 0) {
+      for (int count = 0; count < block.size; ) {
+        ByteBuffer buffer = wrapBytes(target, start + count, start + block.size);
+        if (getFile().read(buffer, block.position + count) < 0) {
           throw new EOFException("position=" + block.position);
         }
-        offset += count;
+        count = buffer.position() - start;
       }
-      codec.decompressBlock(stored, block.storedSize, target, start);
-    } catch (IOException | ZstdException e) {
+    } catch (IOException e) {
       throw createError(e);
-    } finally {
-      idleCodecs.add(codec);
     }
-  }
-
-  private BlockCodec takeCodec() {
-    return Objects.requireNonNullElseGet(idleCodecs.poll(), BlockCodec::new);
   }
 
   void releaseBlock(Block block) {
@@ -165,15 +145,13 @@ public final class SortSpace implements AutoCloseable {
     return file;
   }
 
-  private PageWriteAbortedException createError(Exception cause) {
+  private PageWriteAbortedException createError(IOException cause) {
     return new PageWriteAbortedException("cannot sort in a temporary file in " + directory, cause);
   }
 
   /** Deletes the file. */
   @Override
   public synchronized void close() {
-    idleCodecs.forEach(BlockCodec::close);
-    idleCodecs.clear();
     try {
       if (file != null) {
         file.close();
