@@ -40,8 +40,7 @@ public final class SortSpace implements AutoCloseable {
 
   /** Whole records, in {@code bytes} or else at {@code position} in the file. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record Block(
-      byte[] keyPrefix, byte @Nullable [] bytes, int size, long position) {}
+  record Block(byte[] keyPrefix, byte @Nullable [] bytes, int size, long position) {}
 
   /** Keeps up to {@code maxHeapSize} bytes on the heap. Each open cursor adds up to a quarter. */
   public SortSpace(Path directory, long maxHeapSize) {
