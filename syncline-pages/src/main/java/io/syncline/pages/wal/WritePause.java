@@ -34,16 +34,19 @@ public final class WritePause {
     this.file = file;
   }
 
-  /** Returns when the lock is held, or when {@code timeoutMillis} have ended the pause. */
-  public void startPause(long timeoutMillis) {
+  /**
+   * Returns when the lock is held, or when {@code timeoutMillis} of {@code clock} have ended the
+   * pause.
+   */
+  public void startPause(long timeoutMillis, Clock clock) {
     stopPause();
     Database opened = Database.openWithoutSchema(file, Clock.SYSTEM);
     synchronized (this) {
       connection = opened;
       opened.executeScript("PRAGMA busy_timeout = 0");
     }
-    CompletableFuture.delayedExecutor(timeoutMillis, TimeUnit.MILLISECONDS, Runnable::run)
-        .execute(() -> stopIfCurrent(opened));
+    stopAtDeadline(
+        opened, clock, clock.getMonotonicNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
     acquireLock();
   }
 
@@ -61,9 +64,15 @@ public final class WritePause {
     }
   }
 
-  private synchronized void stopIfCurrent(Database opened) {
+  private synchronized void stopAtDeadline(Database opened, Clock clock, long deadlineNanos) {
     if (opened.equals(connection)) {
-      stopPause();
+      long remainingNanos = deadlineNanos - clock.getMonotonicNanos();
+      if (remainingNanos <= 0) {
+        stopPause();
+      } else {
+        CompletableFuture.delayedExecutor(remainingNanos, TimeUnit.NANOSECONDS, Runnable::run)
+            .execute(() -> stopAtDeadline(opened, clock, deadlineNanos));
+      }
     }
   }
 

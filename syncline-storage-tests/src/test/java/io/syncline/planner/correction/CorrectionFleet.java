@@ -52,7 +52,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   private final List<Migration> migrations = new ArrayList<>();
   private final Map<Hash, byte[]> blocks = new HashMap<>();
   private final WriterMode writerMode;
-  private long epochMillis = Clock.SYSTEM.getEpochMillis();
+  private volatile long epochMillis = Clock.SYSTEM.getEpochMillis();
   private int directoryCount;
   private boolean awaitsCorrections;
   private int identityVersion = CorrectionRecipe.LATEST_IDENTITY_VERSION;
@@ -86,7 +86,7 @@ final class CorrectionFleet implements Clock, AutoCloseable {
   }
 
   void advanceTime(Duration duration) {
-    epochMillis += duration.toMillis();
+    epochMillis = getEpochMillis() + duration.toMillis();
   }
 
   /** {@code listener} receives a site after each of its migrations, merges and replay steps. */

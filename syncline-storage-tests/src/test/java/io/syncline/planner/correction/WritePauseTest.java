@@ -2,6 +2,7 @@ package io.syncline.planner.correction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.pages.wal.WalManager;
 import io.syncline.pages.wal.WritePause;
@@ -313,10 +314,25 @@ class WritePauseTest {
         WalManager walManager =
             new WalManager(fleet.getHeadquarters().getDatabase().getFile(), Runnable::run)) {
       WritePause pause = walManager.getWritePause();
-      pause.startPause(200);
+      pause.startPause(200, Clock.SYSTEM);
 
       fleet.editRows(fleet.getHeadquarters(), "DELETE FROM customer");
 
+      assertThat(pause.isActive()).isFalse();
+    }
+  }
+
+  /** Otherwise a slow machine would end the pauses of the tests above. */
+  @Test
+  void timeoutFollowsTheInjectedClock() throws InterruptedException {
+    try (CorrectionFleet fleet = createFleet(WriterMode.SQL);
+        WalManager walManager =
+            new WalManager(fleet.getHeadquarters().getDatabase().getFile(), Runnable::run)) {
+      WritePause pause = walManager.getWritePause();
+      pause.startPause(10, fleet);
+      Thread.sleep(200);
+      assertThat(pause.isActive()).isTrue();
+      fleet.editRows(fleet.getHeadquarters(), "DELETE FROM customer"); // Advances the clock first.
       assertThat(pause.isActive()).isFalse();
     }
   }

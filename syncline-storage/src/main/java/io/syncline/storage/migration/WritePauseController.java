@@ -173,7 +173,7 @@ public final class WritePauseController {
         "pausing writes until the migration to version={}, for at most timeoutMillis={}",
         version,
         timeoutMillis);
-    pause.startPause(timeoutMillis);
+    pause.startPause(timeoutMillis, schema.getClock());
     return true;
   }
 }
