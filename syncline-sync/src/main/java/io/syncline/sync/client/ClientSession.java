@@ -253,6 +253,7 @@ final class ClientSession implements Link.Listener, PushSender.Target {
 
   @Override
   public void onHeartbeat() {
+    link.setIdleRequested(roundEnd.isDone() && !pushSender.isAwaitingReceipt());
     agreement.clockSteps().checkNoStep();
     if (services.getControl().getView().countDistrustedDepots() > distrustedDepotCount) {
       throw Link.createUnreachableError("a depot was revoked; the next handshake checks its edits");

@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,6 +48,7 @@ public final class Link implements ConnectionHandler {
   private final TrafficCounters counters;
   private final long maxPendingByteCount;
   private final Deque<Message> heldMessages = new ArrayDeque<>();
+  private final HeartbeatPacer pacer = new HeartbeatPacer();
   private Clock clock;
   private long peerLeadMillis;
 
@@ -140,12 +142,20 @@ public final class Link implements ConnectionHandler {
       byte[] frame = message.build().toByteArray();
       counters.controlByteCount += frame.length;
       unsentControlByteCount = isWritable() ? 0 : unsentControlByteCount + frame.length;
-      sendBulkFrame(frame);
+      if (!HeartbeatPacer.isPeriodic(message.getBodyCase())) {
+        pacer.recordTraffic();
+      }
+      sendFrame(frame);
     }
   }
 
   /** Sends an encoded message whose sender limits what it has in flight. */
   public void sendBulkFrame(byte[] frame) {
+    pacer.recordTraffic();
+    sendFrame(frame);
+  }
+
+  private void sendFrame(byte[] frame) {
     if (isOpen) {
       counters.sentByteCount += frame.length;
 
@@ -201,7 +211,10 @@ public final class Link implements ConnectionHandler {
   public void runHeartbeat(int maxSilentHeartbeatCount) {
     long receivedByteCount = isOpen ? getConnection().getReceivedByteCount() : 0;
     countIdleHeartbeats();
-    boolean isSilent = receivedByteCount == lastReceivedByteCount && !isReadPaused();
+    boolean isSilent =
+        receivedByteCount == lastReceivedByteCount
+            && !isReadPaused()
+            && !pacer.tryConsumePeerOmission();
     isReceivingFrame =
         !hasNewFrame && receivedByteCount - lastReceivedByteCount > MAX_HEARTBEAT_BYTES;
     hasNewFrame = false;
@@ -211,7 +224,7 @@ public final class Link implements ConnectionHandler {
       closeWithFailure(
           createUnreachableError(Text.format("no answer for %d heartbeats", silentHeartbeatCount)));
     } else if (isWritable()) {
-      send(Message.newBuilder().setHeartbeatMillis(clock.getEpochMillis()));
+      Optional.ofNullable(pacer.createHeartbeat(clock.getEpochMillis())).ifPresent(this::send);
     }
 
     if (!isClosed) {
@@ -219,12 +232,17 @@ public final class Link implements ConnectionHandler {
     }
   }
 
+  /** Sets whether a device lets both sides omit heartbeats while the link has no other traffic. */
+  public void setIdleRequested(boolean isRequested) {
+    pacer.setIdleRequested(isRequested);
+  }
+
   /** Returns whether bytes arrived between the last two heartbeats, but completed no frame. */
   public boolean isReceivingFrame() {
     return isReceivingFrame;
   }
 
-  /** Returns whether no byte arrived between the last two heartbeats. */
+  /** Returns whether no byte arrived between the last two heartbeats, although one was due. */
   public boolean isSilent() {
     return silentHeartbeatCount > 0;
   }
@@ -390,7 +408,11 @@ public final class Link implements ConnectionHandler {
     if (message.getBodyCase() == Message.BodyCase.BODY_NOT_SET && getPeerVersion().isNewer()) {
       return;
     }
+    if (!HeartbeatPacer.isPeriodic(message.getBodyCase())) {
+      pacer.recordTraffic();
+    }
     if (message.hasHeartbeatMillis()) {
+      pacer.recordPeerHeartbeat(message.getIsIdle());
       checkPeerClock(message.getHeartbeatMillis());
     } else if (isSuspended && !message.hasRefusal()) {
       heldMessages.add(message);
