@@ -147,7 +147,8 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | Entry | Question |
 |---|---|
 | [Test tiers](test-tiers.md) | Which tests does `mvn verify` run, and which only `.ci/run`? |
-| [Flaky tests](flaky-tests.md) | Which scripts depended on timing, and how do they behave under contention? |
+| [Flaky tests](flaky-tests.md) | Which scripts depended on timing, and how does the barrier wait for a depot? |
+| [CI duration](ci-duration.md) | Where does the time of `.ci/run` go, and what shortens it? |
 | [Modules](modules.md) | Where do the modules and packages divide, and which cycles had to go? |
 | [Generated histories](generated-histories.md) | What shows that replicas are right, and not only equal? |
 | [Simulator](simulator.md), [its findings](simulator-bugs.md), [at scale](simulated-scale.md) | How does the production code run deterministically under faults? |
