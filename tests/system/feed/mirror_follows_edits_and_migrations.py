@@ -13,7 +13,7 @@ from fleet import Fleet, check_equal, run_scenario
 from support.feeds import create_mirror, run_feed_command
 
 SCHEMA_SQL = """
-CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, photo BLOB, price REAL);
+CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, photo BLOB, größe REAL);
 CREATE TABLE "a ""part"", b"(code TEXT COLLATE NOCASE, size REAL, note, PRIMARY KEY(code, size));
 CREATE TABLE note(id INTEGER PRIMARY KEY, body TEXT);
 INSERT INTO job VALUES (1, 'new', NULL, 1.5), (2, 'new', NULL, 9e999);
@@ -39,7 +39,7 @@ def check_scenario(fleet: Fleet, is_control: bool) -> None:
 
     fleet.execute_sql(
         "van",
-        """UPDATE job SET state = 'dönë' || char(10, 0x1F600) || CAST(x'ff' AS TEXT), photo = x'00ff' WHERE id = 1;
+        """UPDATE job SET state = 'dönë' || char(10, 0x2028, 0x1F600) || CAST(x'ff' AS TEXT), photo = x'00ff' WHERE id = 1;
         DELETE FROM job WHERE id = 2; INSERT INTO "a ""part"", b" VALUES ('A"b', 2, NULL);""",
     )
     fleet.sync_all()

@@ -30,7 +30,7 @@ class Mirror:
         """Apply one read, and return its lines without the commit."""
         arguments = ["--after", self.cursor] if self.cursor else []
         output = run_feed_command(self.fleet, "read", self.site, self.name, *arguments).stdout
-        lines = [json.loads(line) for line in output.split("\n")[:-1]]
+        lines = [json.loads(line) for line in output.splitlines()]
         check_equal(lines[-1]["operation"], "commit", "the last operation")
         for line in lines:
             self.apply_line(line)

@@ -1,10 +1,11 @@
 package io.syncline.cli.output;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
@@ -27,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Formats the changes of a feed as JSON lines. They wait in an unnamed temporary file until their
  * commit, so that a consumer that stalls holds no read transaction open.
+ *
+ * <p>The lines are ASCII, so no line reader splits one at U+2028, and they are copied quickly.
  */
 public final class FeedLineWriter implements FeedConsumer, AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
@@ -39,7 +42,7 @@ public final class FeedLineWriter implements FeedConsumer, AutoCloseable {
   private final JsonGenerator generator;
   private @Nullable TableNames names;
 
-  private record TableNames(Table table, List<SerializedString> key, List<SerializedString> row) {}
+  private record TableNames(Table table, List<String> key, List<String> row) {}
 
   private interface FieldWriter {
     void writeFields() throws IOException;
@@ -56,6 +59,7 @@ public final class FeedLineWriter implements FeedConsumer, AutoCloseable {
     generator =
         new JsonFactory()
             .createGenerator(new BufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES))
+            .enable(JsonWriteFeature.ESCAPE_NON_ASCII.mappedFeature())
             .setRootValueSeparator(null);
   }
 
@@ -77,8 +81,7 @@ public final class FeedLineWriter implements FeedConsumer, AutoCloseable {
           generator.writeStringField("table", table.getName());
           generator.writeStringField("reason", reason.getName());
           generator.writeFieldName("key_columns");
-          JsonFormat.writeValue(
-              generator, table.getKeyColumns().stream().map(Column::name).toList());
+          JsonFormat.writeValue(generator, listNames(table.getKeyColumns()));
           generator.writeFieldName("columns");
           JsonFormat.writeValue(
               generator,
@@ -114,12 +117,11 @@ public final class FeedLineWriter implements FeedConsumer, AutoCloseable {
     return names;
   }
 
-  private static List<SerializedString> listNames(List<Column> columns) {
-    return columns.stream().map(column -> new SerializedString(column.name())).toList();
+  private static List<String> listNames(List<Column> columns) {
+    return columns.stream().map(Column::name).toList();
   }
 
-  private void writeValues(
-      SerializedString name, List<SerializedString> columnNames, List<Value> values)
+  private void writeValues(SerializedString name, List<String> columnNames, List<Value> values)
       throws IOException {
     generator.writeFieldName(name);
     generator.writeStartObject();
@@ -153,7 +155,7 @@ public final class FeedLineWriter implements FeedConsumer, AutoCloseable {
           generator.writeNumberField("schema_version", commit.schemaVersion());
         });
     generator.flush();
-    Reader lines = Channels.newReader(file.position(0), UTF_8.newDecoder(), BUFFER_BYTES);
+    Reader lines = Channels.newReader(file.position(0), US_ASCII.newDecoder(), BUFFER_BYTES);
     char[] buffer = new char[BUFFER_BYTES];
     for (int length = lines.read(buffer);
         length > 0 && !output.checkError();
