@@ -1,7 +1,9 @@
 package io.syncline.jdbc;
 
 import io.syncline.core.SynclineException;
-import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.Replica;
+import io.syncline.storage.feed.ChangeTracker;
+import io.syncline.storage.feed.ChangedKeys;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.client.SyncListener;
 import io.syncline.sync.device.SyncProgress;
@@ -29,6 +31,7 @@ final class BackgroundSync implements AutoCloseable {
   private final ConflictMonitor conflicts;
   private final NettyRuntime runtime = new NettyRuntime(1);
   private final ListenerQueue listeners = new ListenerQueue();
+  private final ChangeTracker tracker = new ChangeTracker(this::postChanges);
   private @Nullable EmbeddedEnvironment environment;
   private volatile @Nullable DeviceNode node;
   private boolean isWatching;
@@ -40,19 +43,35 @@ final class BackgroundSync implements AutoCloseable {
     warmUp = new JitWarmUp(site, new Relay(), () -> {});
   }
 
-  void reportChanges(MergeResult result) {
-    MergeResult copy = new MergeResult(); // The caller can still add to its result.
-    copy.addResult(result);
-    listeners.postChanges(copy);
+  ChangeTracker getTracker() {
+    return tracker;
+  }
+
+  /** Makes {@code replica} report its merges and migrations. */
+  void trackChanges(Replica replica) {
+    replica.getChangeReporter().setTracker(tracker);
+  }
+
+  private void postChanges(ChangedKeys changes) {
+    listeners.postChanges(changes);
     listeners.postConflictCheck(conflicts);
   }
 
-  void addListener(SiteListener listener) {
-    listeners.addListener(listener);
+  /** {@code reader} gives the state after which the listener gets changes. */
+  void addListener(SiteListener listener, Replica reader) {
+    synchronized (tracker) {
+      tracker.startTracking(reader.getSchema().getSiteContext());
+      listeners.addListener(listener);
+    }
   }
 
   void removeListener(SiteListener listener) {
-    listeners.removeListener(listener);
+    synchronized (tracker) {
+      listeners.removeListener(listener);
+      if (!listeners.hasListeners()) {
+        tracker.stopTracking();
+      }
+    }
   }
 
   synchronized boolean isWatching() {
@@ -108,7 +127,7 @@ final class BackgroundSync implements AutoCloseable {
   private DeviceNode getNode() {
     if (node == null) {
       environment =
-          new EmbeddedEnvironment(runtime.createEnvironment(site.getClock()), this::reportChanges);
+          new EmbeddedEnvironment(runtime.createEnvironment(site.getClock()), this::trackChanges);
       node = new DeviceNode(environment, site, SyncSettings.DEFAULT, warmUp);
     }
     return node;

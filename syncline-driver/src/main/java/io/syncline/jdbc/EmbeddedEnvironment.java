@@ -3,7 +3,6 @@ package io.syncline.jdbc;
 import io.syncline.core.time.Clock;
 import io.syncline.pages.sqlite.LockWaitLimit;
 import io.syncline.storage.Replica;
-import io.syncline.storage.merge.MergeResult;
 import io.syncline.sync.runtime.Environment;
 import io.syncline.sync.runtime.EventLoop;
 import io.syncline.sync.runtime.FileWatch;
@@ -23,11 +22,11 @@ final class EmbeddedEnvironment implements Environment {
   private static final long STOPPING_WAIT_LIMIT_MILLIS = 250;
 
   private final Environment delegate;
-  private final Consumer<MergeResult> changeListener;
+  private final Consumer<Replica> changeTracking;
   private volatile long waitLimitMillis = Long.MAX_VALUE;
 
-  EmbeddedEnvironment(Environment delegate, Consumer<MergeResult> changeListener) {
-    this.changeListener = changeListener;
+  EmbeddedEnvironment(Environment delegate, Consumer<Replica> changeTracking) {
+    this.changeTracking = changeTracking;
     this.delegate = delegate;
   }
 
@@ -68,7 +67,7 @@ final class EmbeddedEnvironment implements Environment {
 
   @Override
   public Replica configureReplica(Replica replica) {
-    replica.getChangeReporter().setListener(changeListener);
+    changeTracking.accept(replica);
     return Environment.super.configureReplica(replica);
   }
 }

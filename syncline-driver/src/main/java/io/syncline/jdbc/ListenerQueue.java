@@ -1,6 +1,6 @@
 package io.syncline.jdbc;
 
-import io.syncline.storage.merge.MergeResult;
+import io.syncline.storage.feed.ChangedKeys;
 import io.syncline.sync.device.SyncProgress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -27,7 +27,7 @@ final class ListenerQueue implements AutoCloseable {
   private final AtomicInteger pendingEventCount = new AtomicInteger();
 
   /** The changes of a queued event that still takes more. Guarded by {@code this}. */
-  private @Nullable MergeResult combinedChanges;
+  private @Nullable ChangedKeys combinedChanges;
 
   void addListener(SiteListener listener) {
     listeners.add(listener);
@@ -37,23 +37,27 @@ final class ListenerQueue implements AutoCloseable {
     listeners.remove(listener);
   }
 
+  boolean hasListeners() {
+    return !listeners.isEmpty();
+  }
+
   void postProgress(SyncProgress progress) {
     if (!isLagging()) {
       postEvent(listener -> listener.onProgress(progress));
     }
   }
 
-  synchronized void postChanges(MergeResult result) {
+  synchronized void postChanges(ChangedKeys result) {
     if (combinedChanges == null && !isLagging()) {
       postEvent(listener -> listener.onChange(new ChangeSet(result)));
       return;
     }
     if (combinedChanges == null) {
-      MergeResult changes = new MergeResult();
+      ChangedKeys changes = new ChangedKeys();
       combinedChanges = changes;
       enqueueEvent(() -> closeCombinedChanges(changes));
     }
-    combinedChanges.addResult(result);
+    combinedChanges.addChanges(result);
   }
 
   /** Queries on the listeners' thread, so that sync never waits for it. */
@@ -67,7 +71,7 @@ final class ListenerQueue implements AutoCloseable {
     enqueueEvent(() -> event);
   }
 
-  private synchronized Consumer<SiteListener> closeCombinedChanges(MergeResult changes) {
+  private synchronized Consumer<SiteListener> closeCombinedChanges(ChangedKeys changes) {
     combinedChanges = null;
     return listener -> listener.onChange(new ChangeSet(changes));
   }

@@ -10,6 +10,7 @@ import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.sqlite.PartitionStore;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,6 +86,15 @@ final class SharedDatabase implements AutoCloseable {
       reader = Replica.open(file, clock);
     }
     return query.apply(reader);
+  }
+
+  /** Like {@link #queryReplica}, without a result. */
+  void useReplica(Consumer<Replica> action) {
+    queryReplica(
+        replica -> {
+          action.accept(replica);
+          return true;
+        });
   }
 
   void runMaintenance() {

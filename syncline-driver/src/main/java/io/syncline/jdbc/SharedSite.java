@@ -4,10 +4,10 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.core.util.Text;
-import io.syncline.storage.ChangeReporter;
 import io.syncline.storage.Replica;
 import io.syncline.storage.batch.CorrectionWaitStore;
 import io.syncline.storage.conflict.Conflicts;
+import io.syncline.storage.feed.ChangeTracker;
 import io.syncline.storage.inspect.ReplicaStatus;
 import io.syncline.storage.merge.MergeResult;
 import io.syncline.storage.migration.PinOverride;
@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -117,7 +118,16 @@ final class SharedSite {
   synchronized SharedDatabase getDatabase() {
     if (!isClosed && database.getLockMonitor().isDatabaseReplaced()) {
       try (SharedDatabase unused = replaceDatabase()) {
-        reportChanges(ChangeReporter.createAllTablesResult(getCatalog()));
+        findOpenSync()
+            .ifPresent(
+                openSync ->
+                    database.useReplica(
+                        replica ->
+                            openSync
+                                .getTracker()
+                                .reportChanges(
+                                    replica.getSchema().getSiteContext(),
+                                    /* isFileReplaced= */ true)));
       }
     }
     return database;
@@ -129,11 +139,23 @@ final class SharedSite {
     return previous;
   }
 
-  private void reportChanges(MergeResult result) {
-    BackgroundSync openSync = sync;
-    if (openSync != null && !sampler.isShutdown()) {
-      openSync.reportChanges(result);
-    }
+  private Optional<BackgroundSync> findOpenSync() {
+    return Optional.ofNullable(sync).filter(unused -> !sampler.isShutdown());
+  }
+
+  void addListener(SiteListener listener) {
+    BackgroundSync openSync = getSync();
+    getDatabase().useReplica(replica -> openSync.addListener(listener, replica));
+  }
+
+  /** Reports what another process has merged. It never waits for the write lock. */
+  private void pollChanges(ChangeTracker tracker) {
+    getDatabase()
+        .useReplica(
+            replica ->
+                tracker.reportChanges(
+                    replica.getSchema().getSiteContext(),
+                    replica.getDatabase()::runOptionalTransaction));
   }
 
   Path getDatabaseFile() {
@@ -152,7 +174,7 @@ final class SharedSite {
       return;
     }
     try (Replica replica = Replica.open(key.databaseFile, key.clock)) {
-      replica.getChangeReporter().setListener(this::reportChanges);
+      findOpenSync().ifPresent(openSync -> openSync.trackChanges(replica));
       pinSchema(replica, version);
     }
   }
@@ -277,6 +299,10 @@ final class SharedSite {
   private void maintainOutbox() {
     try {
       getDatabase().runMaintenance();
+      findOpenSync()
+          .map(BackgroundSync::getTracker)
+          .filter(ChangeTracker::isTracking)
+          .ifPresent(this::pollChanges);
     } catch (SynclineException e) {
       LOGGER.warn("cannot maintain the outbox; the next interval retries: {}", e.getMessage());
     }

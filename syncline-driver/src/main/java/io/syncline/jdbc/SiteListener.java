@@ -5,7 +5,10 @@ import io.syncline.sync.device.SyncResult;
 
 /** Observes the sync that this process runs. Calls are serial, on a thread that may use JDBC. */
 public interface SiteListener {
-  /** Called after other sites' changes were committed. */
+  /**
+   * Called after other sites' changes were committed, within a second if another process has merged
+   * them.
+   */
   default void onChange(ChangeSet changes) {}
 
   /** Called when sync has changed {@code syncline_conflicts}, with the view's row count. */

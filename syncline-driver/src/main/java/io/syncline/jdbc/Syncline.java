@@ -96,7 +96,7 @@ public final class Syncline implements AutoCloseable {
 
   /** Adds a listener until it is removed or this handle closes. */
   public synchronized void addListener(SiteListener listener) {
-    getOpenSite().getSync().addListener(listener);
+    getOpenSite().addListener(listener);
     listeners.add(listener);
   }
 

@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -67,6 +68,35 @@ class EmbeddingTest extends FleetTestBase {
       assertThat(reader.syncOnce().get().pushedEditCount()).isOne();
       SyncProgress progress = pushProgress.get(30, TimeUnit.SECONDS);
       assertThat(progress.totalCount()).isEqualTo(progress.doneCount());
+    }
+  }
+
+  @Test
+  void reportsMergeOfAnotherProcess() throws Exception {
+    Path directory = fleet.joinDevice("reader");
+    BlockingQueue<ChangeSet> changeSets = new LinkedBlockingQueue<>();
+    try (Syncline reader = Syncline.open(directory);
+        Replica other = Replica.open(directory.resolve("data.db"), Clock.SYSTEM);
+        Replica writer =
+            Replica.open(fleet.joinDevice("writer").resolve("data.db"), Clock.SYSTEM)) {
+      reader.addListener(
+          new SiteListener() {
+            @Override
+            public void onChange(ChangeSet changes) {
+              changeSets.add(changes);
+            }
+          });
+      for (long id = 1; id <= 2; id++) {
+        writer.getDatabase().execute("INSERT INTO work_order(id, title) VALUES (?1, ?1)", id);
+        writer.sealEdits();
+        other.mergeBatches(writer.getSealedBatches().listBatches(0, 10), Map.of());
+
+        ChangeSet changes = changeSets.take();
+        assertThat(changes.getTableNames()).contains("work_order");
+        if (id == 2) { // The first merge can precede the start of the recording.
+          assertThat(changes.findKeys("work_order")).contains(List.of(List.of(id)));
+        }
+      }
     }
   }
 

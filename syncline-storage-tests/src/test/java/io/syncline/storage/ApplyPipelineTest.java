@@ -9,6 +9,7 @@ import io.syncline.core.batch.Chunk;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
+import io.syncline.storage.feed.ChangeTracker;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
 import io.syncline.storage.merge.WriterMode;
@@ -108,9 +109,10 @@ class ApplyPipelineTest {
 
   private List<List<Value>> recordChangedKeys() {
     List<List<Value>> keys = new ArrayList<>();
-    reader
-        .getChangeReporter()
-        .setListener(result -> result.findChangedKeys("job").ifPresent(keys::addAll));
+    ChangeTracker tracker =
+        new ChangeTracker(changes -> changes.findKeys("job").ifPresent(keys::addAll));
+    tracker.startTracking(reader.getSchema().getSiteContext());
+    reader.getChangeReporter().setTracker(tracker);
     return keys;
   }
 }

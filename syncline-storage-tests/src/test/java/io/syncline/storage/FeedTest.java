@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
+import io.syncline.storage.feed.ChangeTracker;
+import io.syncline.storage.feed.ChangedKeys;
 import io.syncline.storage.feed.FeedConsumer;
 import io.syncline.storage.feed.ReloadReason;
 import io.syncline.storage.merge.WriterMode;
@@ -170,6 +172,40 @@ class FeedTest {
 
     assertThat(countStoredBytes()).isZero();
     assertThat(readLines(site)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SQL", "PAGE"})
+  void givesListenerFewKeysOfOtherSites(WriterMode mode) {
+    site.setWriterMode(mode);
+    List<ChangedKeys> reports = new ArrayList<>();
+    ChangeTracker tracker = new ChangeTracker(reports::add);
+    tracker.startTracking(site.getSchema().getSiteContext());
+    site.getChangeReporter().setTracker(tracker);
+    String insertSql =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) REPLACE INTO %s FROM n;";
+
+    fleet.commitBatch(site, "INSERT INTO job VALUES (0, 0)");
+    mergeBatches(
+        site,
+        fleet.commitBatch(
+            author,
+            insertSql.formatted(1_000, "job SELECT i, i")
+                + insertSql.formatted(50_000, "page SELECT i")));
+
+    assertThat(reports).hasSize(1);
+    assertThat(reports.get(0).findKeys("job").map(List::size)).contains(1_000);
+    assertThat(reports.get(0).findKeys("page")).isEmpty();
+    assertThat(countStoredBytes()).isLessThan(50_000);
+
+    for (int index = 0; index < 40; index++) {
+      mergeBatches(
+          site, fleet.commitBatch(author, "INSERT INTO page VALUES (hex(randomblob(40000)))"));
+    }
+    assertThat(reports.subList(1, reports.size()))
+        .hasSize(40)
+        .allMatch(report -> report.findKeys("page").isPresent());
+    assertThat(countStoredBytes()).isBetween(1L << 20, 3L << 20);
   }
 
   @Test

@@ -56,9 +56,8 @@ public final class Merger implements AutoCloseable {
     return pipeline.getMaxEditCount();
   }
 
-  public List<BatchHeader> sealEdits(
-      SealPreparer preparer, Runnable clockCheck, Consumer<MergeResult> changeListener) {
-    return new Sealer(stores, preparer, clockCheck, changeListener).sealEdits();
+  public List<BatchHeader> sealEdits(SealPreparer preparer, Runnable clockCheck) {
+    return new Sealer(stores, preparer, clockCheck).sealEdits();
   }
 
   public MergeResult mergeBatches(

@@ -387,9 +387,12 @@ public final class Replica implements AutoCloseable {
       return List.of();
     }
     List<BatchHeader> headers =
-        new OldApplication(database)
-            .restoreAndSeal(
-                schema.getCatalog(), columnCheck -> sealCheckedEdits(clockCheck, columnCheck));
+        changeReporter.trackChanges(
+            () ->
+                new OldApplication(database)
+                    .restoreAndSeal(
+                        schema.getCatalog(),
+                        columnCheck -> sealCheckedEdits(clockCheck, columnCheck)));
     deleteExpiredRows();
     return headers;
   }
@@ -405,8 +408,7 @@ public final class Replica implements AutoCloseable {
                 throw new SynclineException(
                     "cannot seal: the schema was just changed outside a migration");
               }
-            },
-            changeReporter::reportChanges);
+            });
   }
 
   /**

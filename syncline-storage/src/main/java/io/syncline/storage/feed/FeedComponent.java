@@ -51,6 +51,7 @@ public final class FeedComponent implements ReplicaComponent {
   @Override
   public void clearSiteState(Database snapshot) {
     new FeedLog(snapshot).replaceView(/* hasFeed= */ false);
+    FeedStore.disableListeners(snapshot);
     CatchUpState.finishCatchUp(snapshot);
   }
 

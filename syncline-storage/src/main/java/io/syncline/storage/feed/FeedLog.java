@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The stored keys that recent commits have changed, of the tables that any feed selects.
+ * The stored keys that recent commits have changed, of the tables that any feed selects. For a
+ * {@link ChangeTracker} it also has a few keys of each other table.
  *
  * <p>A commit's blocks have consecutive ids from a random start, so a writer can plan them without
  * the write lock. Only its one row in {@code _syncline_feed_commit} is written under the lock, and
@@ -23,6 +24,9 @@ final class FeedLog {
 
   /** What a stored row counts for, without its keys. */
   static final int ROW_BYTES = 64;
+
+  /** A {@link ChangeTracker} acknowledges nothing, and finds between one and two times this. */
+  private static final long RECENT_BYTES = 1 << 20;
 
   private static final int MAX_DELETED_COMMIT_COUNT = 1_000;
   private static final long MAX_DELETED_BYTES = 8 << 20;
@@ -90,7 +94,7 @@ final class FeedLog {
     return database.queryLong("SELECT min(position) FROM _syncline_feed_commit");
   }
 
-  /** Returns 0 if the site has no feed. */
+  /** Returns 0 if the site has no feed or listener. */
   long getLastPosition() {
     return database.queryLong("SELECT max(position) FROM _syncline_feed_commit");
   }
@@ -150,25 +154,32 @@ final class FeedLog {
 
   /**
    * Deletes, in short transactions, the commits up to the position from {@code readPosition} and
-   * the oldest ones beyond {@code maxByteCount}.
+   * the oldest ones beyond {@link #MAX_BYTES}.
    */
-  void deleteCommits(LongSupplier readPosition, long maxByteCount) {
-    while (database.callInSnapshot(() -> findDeletablePosition(readPosition, maxByteCount)) > 0) {
+  void deleteCommits(LongSupplier readPosition) {
+    while (database.callInSnapshot(() -> findDeletablePosition(readPosition)) > 0) {
       database.runWithoutFsync(
           () ->
-              database.runInTransaction(
-                  () -> deleteThrough(findDeletablePosition(readPosition, maxByteCount))));
+              database.runInTransaction(() -> deleteThrough(findDeletablePosition(readPosition))));
     }
   }
 
+  /** Returns {@code position}, or the last position before the recent commits if that is less. */
+  long excludeRecentCommits(long position) {
+    return database.queryLong(
+        "SELECT coalesce((SELECT position - 1 FROM _syncline_feed_commit WHERE position <= ?1 AND end_offset > ?2 ORDER BY position LIMIT 1), ?1)",
+        position,
+        (readEndOffset(getLastPosition()) / RECENT_BYTES - 1) * RECENT_BYTES);
+  }
+
   /** Returns the end of the next part to delete, or 0. */
-  private long findDeletablePosition(LongSupplier readPosition, long maxByteCount) {
+  private long findDeletablePosition(LongSupplier readPosition) {
     long firstPosition = getFirstPosition();
     if (firstPosition == 0) {
       return 0;
     }
     long firstOffset = readEndOffset(firstPosition);
-    long minOffset = readEndOffset(getLastPosition()) - maxByteCount;
+    long minOffset = readEndOffset(getLastPosition()) - MAX_BYTES;
     long acknowledgedPosition = readPosition.getAsLong();
     if (acknowledgedPosition <= firstPosition && firstOffset >= minOffset) {
       return 0;

@@ -12,6 +12,7 @@ import io.syncline.storage.component.RowObserver;
 import io.syncline.storage.outbox.OutboxKeys;
 import io.syncline.storage.sqlite.InternalRowWriter;
 import io.syncline.storage.sqlite.SqlInternalRowWriter;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,11 @@ final class FeedRecorder implements MergeObserver {
   /** A commit has fewer blocks than this, since each counts for {@link FeedLog#ROW_BYTES}. */
   private static final int BLOCK_INDEX_BITS = 22;
 
+  /** The tables that a feed selects. */
   private final Set<Integer> tableIds;
+
+  private final boolean hasListeners;
+  private final Map<Integer, Integer> keyCountsByTableId = new HashMap<>();
   private final long firstBlockId;
   private final LongSupplier timeSource;
   private final Set<Integer> reloadedTableIds = new HashSet<>();
@@ -35,20 +40,24 @@ final class FeedRecorder implements MergeObserver {
   private long byteCount;
   private long keyCount;
 
-  private FeedRecorder(Set<Integer> tableIds, long firstBlockId, LongSupplier timeSource) {
+  private FeedRecorder(
+      Set<Integer> tableIds, boolean hasListeners, long firstBlockId, LongSupplier timeSource) {
+    this.hasListeners = hasListeners;
     this.tableIds = tableIds;
     this.firstBlockId = firstBlockId;
     this.timeSource = timeSource;
   }
 
-  /** Returns empty, after one query, if no feed selects a table. */
+  /** Returns empty, after two lookups, if the site has no feed or listener. */
   static Optional<FeedRecorder> createRecorder(Database database, LongSupplier timeSource) {
     Set<Integer> tableIds = FeedStore.readSelectedTableIds(database);
-    return tableIds.isEmpty()
+    boolean hasListeners = FeedStore.hasListeners(database);
+    return tableIds.isEmpty() && !hasListeners
         ? Optional.empty()
         : Optional.of(
             new FeedRecorder(
                 tableIds,
+                hasListeners,
                 database.queryLong("SELECT random()")
                     >>> (BLOCK_INDEX_BITS + 1)
                     << BLOCK_INDEX_BITS,
@@ -57,15 +66,16 @@ final class FeedRecorder implements MergeObserver {
 
   @Override
   public RowObserver openTable(ObservedTable observed) {
-    if (!tableIds.contains(observed.table().getId())) {
+    if (!needsKeys(observed.table())) {
       return row -> {};
     }
     return new RowObserver() {
       private KeyBlock block = new KeyBlock(observed.table());
+      private boolean isRecording = true;
 
       @Override
       public void observeRow(ResolvedRow row) {
-        if (row.operation() != null) {
+        if (isRecording && row.operation() != null) {
           block.addKey(row.change().key(), 0);
           if (block.isFull()) {
             finishRange();
@@ -76,6 +86,7 @@ final class FeedRecorder implements MergeObserver {
       @Override
       public void finishRange() {
         writeBlock(block, observed.output()::putRangeRow);
+        isRecording = needsKeys(observed.table());
         block = new KeyBlock(observed.table());
       }
     };
@@ -83,7 +94,7 @@ final class FeedRecorder implements MergeObserver {
 
   @Override
   public void observeRepairedRow(Table table, RowKey key, MergeOutput output) {
-    if (tableIds.contains(table.getId())) {
+    if (needsKeys(table)) {
       KeyBlock block = new KeyBlock(table);
       block.addKey(key, 0);
       writeBlock(block, output::putRow);
@@ -92,6 +103,9 @@ final class FeedRecorder implements MergeObserver {
 
   /** Commits the keys of the outbox's writes up to {@code lastSequence}, with their sequences. */
   void recordOutbox(Database database, Catalog catalog, long lastSequence) {
+    if (tableIds.isEmpty()) {
+      return;
+    }
     InternalRowWriter output = new SqlInternalRowWriter(database);
     Map<Integer, KeyBlock> blocksByTableId = new TreeMap<>();
     OutboxKeys.forEachKey(
@@ -118,9 +132,25 @@ final class FeedRecorder implements MergeObserver {
   void recordReloads(Database database, List<Table> tables, ReloadReason reason) {
     InternalRowWriter output = new SqlInternalRowWriter(database);
     tables.stream()
-        .filter(table -> tableIds.contains(table.getId()))
+        .filter(this::needsKeys)
         .forEach(table -> writeReload(table, reason, output::putRow));
     finishCommit(database, output);
+  }
+
+  private synchronized boolean needsKeys(Table table) {
+    return (hasListeners || tableIds.contains(table.getId()))
+        && !reloadedTableIds.contains(table.getId());
+  }
+
+  /** Counts the keys of {@code block}, of which only a feed takes more than a listener does. */
+  private boolean exceedsLimit(KeyBlock block) {
+    int tableId = block.getTable().getId();
+    long totalByteCount = byteCount + block.getByteCount();
+    return tableIds.contains(tableId)
+        ? totalByteCount > FeedLog.MAX_BYTES / 2
+        : totalByteCount > 2 * ChangedKeys.MAX_KEY_BYTES
+            || keyCountsByTableId.merge(tableId, block.getKeyCount(), Integer::sum)
+                > ChangedKeys.MAX_KEY_COUNT;
   }
 
   private synchronized void writeBlock(
@@ -128,7 +158,7 @@ final class FeedRecorder implements MergeObserver {
     Table table = block.getTable();
     if (block.getKeyCount() == 0) {
       return;
-    } else if (byteCount + block.getByteCount() > FeedLog.MAX_BYTES / 2) {
+    } else if (exceedsLimit(block)) {
       writeReload(table, ReloadReason.SIZE_LIMIT, output);
       return;
     }

@@ -6,6 +6,7 @@ import io.syncline.core.schema.Table;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.component.SiteContext;
+import io.syncline.storage.sqlite.Metadata;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 public final class FeedStore {
   static final String FEED_TABLE = "_syncline_feed";
   static final String SELECTION_TABLE = "_syncline_feed_table";
+
+  /** Set in {@code _syncline_meta} once an application has had a {@link ChangeTracker}. */
+  private static final String HAS_LISTENERS = "has_change_listeners";
 
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}");
 
@@ -74,7 +78,7 @@ public final class FeedStore {
           Catalog catalog = site.history().getCatalog();
           Set<Integer> tableIds = new TreeSet<>();
           tableNames.forEach(tableName -> tableIds.add(getTable(catalog, tableName).getId()));
-          if (feeds.isEmpty()) {
+          if (log.getLastPosition() == 0) {
             log.restartLog(site.clock().getEpochMillis());
           }
           database.execute(
@@ -106,7 +110,9 @@ public final class FeedStore {
           database.execute("DELETE FROM _syncline_feed WHERE feed_id = ?", feed.id);
           updateSelection(database, site.history().getCatalog());
           if (readFeeds(database).isEmpty()) {
-            log.clear();
+            if (!hasListeners(database)) {
+              log.clear();
+            }
             log.replaceView(/* hasFeed= */ false);
           }
         });
@@ -184,6 +190,24 @@ public final class FeedStore {
                         name)));
   }
 
+  /** Makes the log record a few keys of every table from now on. Needs a transaction. */
+  void enableListeners() {
+    new Metadata(database).setValue(HAS_LISTENERS, true);
+    if (log.getLastPosition() == 0) {
+      log.restartLog(site.clock().getEpochMillis());
+    }
+    log.replaceView(/* hasFeed= */ true);
+    log.replaceView(!readFeeds(database).isEmpty());
+  }
+
+  static boolean hasListeners(Database database) {
+    return new Metadata(database).getLong(HAS_LISTENERS) != 0;
+  }
+
+  static void disableListeners(Database database) {
+    database.execute("DELETE FROM _syncline_meta WHERE name = ?", HAS_LISTENERS);
+  }
+
   void recordReload(Feed feed, ReloadReason reason) {
     database.execute(
         "UPDATE _syncline_feed SET reload_reason = ?, reload_millis = ? WHERE feed_id = ?",
@@ -197,7 +221,7 @@ public final class FeedStore {
    */
   void restartFeeds() {
     boolean hasFeed = !readFeeds(database).isEmpty();
-    if (hasFeed) {
+    if (hasFeed || hasListeners(database)) {
       log.restartLog(site.clock().getEpochMillis());
     } else {
       log.clear();
@@ -229,10 +253,14 @@ public final class FeedStore {
   }
 
   static void deleteExpiredCommits(Database database) {
-    new FeedLog(database)
-        .deleteCommits(
-            () -> database.queryLong("SELECT min(position) FROM _syncline_feed"),
-            FeedLog.MAX_BYTES);
+    FeedLog log = new FeedLog(database);
+    log.deleteCommits(
+        () -> {
+          long position =
+              database.queryLong(
+                  "SELECT coalesce(min(position), ?) FROM _syncline_feed", log.getLastPosition());
+          return hasListeners(database) ? log.excludeRecentCommits(position) : position;
+        });
   }
 
   static Set<Integer> readSelectedTableIds(Database database) {
