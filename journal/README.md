@@ -134,6 +134,8 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [The cold laptop](cold-laptop.md), [its compiler](first-merge-compiler.md), [its first part](first-part.md) | How does a new process on two cores make a backlog queryable about as fast as plain SQLite? |
 | [Background work](background-work.md) | How do scans and checkpoints stay out of the way of a backlog and of saves? |
 | [Exit checkpoint](exit-checkpoint.md) | What does `sync` do with a large WAL before it exits? |
+| [Components](components.md) | How does a feature join the merge, snapshots and salvage without editing them? |
+| [The change feed](change-feed.md) | How does another program follow a site's rows through crashes and restores? |
 | [Log queries](log-queries.md) | How do `history` and `conflicts` search a large log? |
 | [Idle readers](idle-reader-lock.md) | How does sync get the write lock from a transaction that has only read? |
 | [Certain lists](certain-lists-and-dropped-inputs.md) | What counts as lost work, and who keeps the values of a dropped column? |
