@@ -1,0 +1,83 @@
+# A cold laptop's time until the backlog is queryable
+
+## Problem
+
+In the full storm of 0.5.0, a new `sync --watch` on two cores needed 3.7 times plain SQLite's time for the backlog at p50, and 6.1 times at p99. The targets are 1.1 and 1.6.
+
+## Method
+
+The sites come from `bench storm` (`--aged-edits 20000000 --seed 41`): a replica of 2.16 GB with 20,000 unsent edits, a migration that rebuilds a table of a million rows, and a backlog of 540,000 edits in 39,946 batches.
+In the depot's log, 600,000 edits of a rush follow the backlog. Each run starts the watcher on two pinned cores with `data.db` evicted from the page cache, beside a client that saves once a second, and ends when
+a query shows the backlog. The depot has two other cores and is otherwise idle. The storm's third migration is omitted.
+
+The machine was a shared 32-core AMD EPYC at a load average of 30 to 100, with OpenJDK 17. Plain SQLite took 4.4 to 5.5 s. Differences below 0.5 s are within the noise, so CPU seconds decide.
+
+## Where 0.5.0 spent the time
+
+| Phase, with one merge | Wall s | CPU s | Idle core s | MB read |
+|---|---|---|---|---|
+| JVM start, TLS, control records | 0.9 | 1.5 | 0.2 | 7 |
+| Seal, with the download beside it | 2.4 | 3.3 | 1.6 | 93 |
+| Hidden values of the rebuilt table | 1.2 | 1.4 | 1.0 | 246 |
+| The table's copy | 1.0 | 1.8 | 0.1 | 0 |
+| DDL and capture triggers of two migrations | 0.9 | 1.2 | 0.5 | 20 |
+| Read the log, schedule, decompress | 1.2 | 2.2 | 0.2 | 0 |
+| The page merge | 6.9 | 11.1 | 2.7 | 1,731 |
+
+A second merge added 2.5 to 3.3 s. Three causes made up most of the time: small dependent disk reads, the optimizing compiler, and that second merge. The rest of the profile is flat.
+
+The necessary work at the speed of compiled code is about 3.7 CPU s: 0.7 for 235,000 written pages, 1.0 for the start, 0.85 for the download, the seal and the DDL, and 1.1 for the rows. That is 0.37 times the baseline.
+A new JVM adds about 2 s for compiling, slower code and collection, which gives **a limit of 0.55**. These are estimates.
+
+## The changes
+
+| Change | Its own gain | Measured |
+|---|---|---|
+| [One merge](first-part.md) | 2.5 to 3.3 s; 4 to 5 CPU s | 13.4 s with two merges; 10.2, 9.5, 9.5 with one. Both have the prefetch |
+| Prefetch | 2.4 s in a prototype on a busy disk. Nothing on an idle one that reads 4 GB/s | 75,000 requests of 28 kB become 1,300. The wait for the disk fell from 2.1 to 0.3 core s |
+| [Only the quick compiler](first-merge-compiler.md) | 1.2 s; 4 CPU s | 8.3, 8.3, 9.0 s |
+| Hidden values are spliced into the encoded row clocks (`ClockValueSplicer`) | 0.25 s; 0.43 CPU s | That stage, in one profile each |
+| An evaluation avoids method handles, and no connection takes SQLite's mutex | 0.17 CPU s | The same |
+| The log is read and hashed beside the migration | 0.45 s | That phase, in three traces each |
+
+RESULTS
+
+### Prefetch
+
+CPU seconds for 2.1 GB, two cold runs each:
+
+| Method | CPU s | Resident file pages |
+|---|---|---|
+| Reads into a direct buffer | 0.27, 0.28 | None |
+| `MappedByteBuffer.load` | 0.41, 0.41 | 2.1 GB |
+| A mapping, touched every 128 kB | 0.25, 0.25 | 1.7 GB |
+| **`transferTo` the null device** | 0.15, 0.14 | None |
+
+`POSIX_FADV_WILLNEED` for each of the 200,000 needed leaves took 1.2 CPU s. The size of the backlog is known only after 0.6 s, so the prefetch starts at once and stops if the depot names a small one.
+
+## What failed, or was not built
+
+| Attempt | Result |
+|---|---|
+| Evaluating the transform in Java | 0.8 CPU s in a prototype that knew one expression. A second evaluator of SQL is not worth that |
+| A cache of the transform's results | Not built: the million rows have 433,000 distinct inputs |
+| One statement for 32 rows | Not built. It saves a reset per row, 0.2 CPU s (estimated), and 32 large results must fit in memory |
+| Mapped reads, in the page writer and in SQLite | No gain after the prefetch |
+| Migrating before the push | At most 0.5 s, and the push is 1.6 s later |
+| A merge kernel without an object per cell | 0.2 s, for a second copy of the conflict rule |
+| JDK 25 with an AOT cache trained under C1 | 0.3 to 1.7 s in a prototype, and 130 MB more. With profiles for C2, that compiler still took 4.6 CPU s |
+| A backlog that the depot has folded | 0.8 to 1.5 s and 2 to 3 CPU s in a prototype. It needs a new format that keeps batch boundaries and losing writes |
+
+## What remains
+
+CPU seconds in one profile of the result, 12.1 with the profiler:
+
+| Stage | CPU s |
+|---|---|
+| The page merge: decoding 0.7, clocks and resolving 1.1, B-trees 1.2, page reads 0.55, the WAL 0.8, scheduling and bookkeeping 0.45 | 4.8 |
+| The migrations: the copy 1.0, SQLite's evaluations 0.6, DDL 0.6, hidden values 0.4 | 2.6 |
+| C1 1.3, the collector 0.5, the start 0.6 | 2.4 |
+| TLS 0.4, and reading, hashing and storing the log 0.9, half of it in SHA-256 without its intrinsic | 1.3 |
+| The seal 0.8, the prefetch 0.15 | 1.0 |
+
+The cores still idle for 1.5 s, mostly beside the DDL. Decompressing the batches there would save about 0.25 s, and both migrations in one transaction 0.2 s (estimated).
