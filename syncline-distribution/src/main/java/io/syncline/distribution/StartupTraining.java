@@ -6,6 +6,7 @@ import io.syncline.cli.command.CommandRunner;
 import io.syncline.cli.command.InProcessCommand;
 import io.syncline.cli.process.ProcessContext;
 import io.syncline.cli.process.SynclineLauncher;
+import io.syncline.storage.merge.WriterMode;
 import io.syncline.sync.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ final class StartupTraining {
       UPDATE job SET hours = 0 WHERE hours < 9; DELETE FROM job WHERE hours = 9; SELECT 1""";
   private static final String SCHEMA_CHANGE =
       "ALTER TABLE job RENAME hours TO duration; ALTER TABLE job DROP pager";
+  private static final String CONVERSION = "UPDATE job SET duration = duration * 60";
 
   private final LocalCluster cluster;
   private final Path root;
@@ -63,6 +65,9 @@ final class StartupTraining {
       runCommand(command, "reader", "--json");
     }
     runCommand("fleet", LocalCluster.HEADQUARTERS);
+    publishMigration("V3__convert.sql", CONVERSION);
+    System.setProperty(WriterMode.PROPERTY, "page"); // Migrates like a site with a large table.
+    runCommand("sync", "writer");
   }
 
   private void publishMigration(String fileName, String sql) throws IOException {
