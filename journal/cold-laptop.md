@@ -39,6 +39,9 @@ A new JVM adds about 2 s for compiling, slower code and collection, which gives 
 | Hidden values are spliced into the encoded row clocks (`ClockValueSplicer`) | 0.25 s; 0.43 CPU s | That stage, in one profile each |
 | An evaluation avoids method handles, and no connection takes SQLite's mutex | 0.17 CPU s | The same |
 | The log is read and hashed beside the migration | 0.45 s | That phase, in three traces each |
+| The batches are decoded beside the migration's DDL | 0.16 s | From the migration's start to the merge's: 2.82 to 2.95 s against 2.89 to 3.16, in five alternating pairs. The totals did not differ |
+| No checkpoint starts between the migration and the merge | Not measured | In a storm's profile, that checkpoint took 0.7 CPU s of the merge's cores. It needs a gap of 0.5 s, which this machine seldom has |
+| The startup cache is trained on a migration that uses the page writer | Not measured | Loading classes and linking lambdas took 0.3 CPU s in all |
 
 RESULTS
 
@@ -80,4 +83,12 @@ CPU seconds in one profile of the result, 12.1 with the profiler:
 | TLS 0.4, and reading, hashing and storing the log 0.9, half of it in SHA-256 without its intrinsic | 1.3 |
 | The seal 0.8, the prefetch 0.15 | 1.0 |
 
-The cores still idle for 1.5 s, mostly beside the DDL. Decompressing the batches there would save about 0.25 s, and both migrations in one transaction 0.2 s (estimated).
+The cores still idle for 1.5 s, half of it beside the DDL. Both migrations in one transaction would save about 0.2 s (estimated).
+
+**The storm's virtual machines add a cost that this machine lacks.** Their host takes idle memory back, so the first touch of a page costs 14 µs in place of 1, or 3.5 CPU s per GB. A cold laptop touches 0.85 GB for its WAL and
+0.4 GB for the JVM, and the warm baseline touches none. In a storm of 12 depots, the backlog took 10.4 to 12.1 s in place of 25, but still about 2.4 times the baseline, with 35 to 40% of the CPU time in the kernel.
+
+| Next step | Estimated gain there | Obstacle |
+|---|---|---|
+| Write the staged frames with `O_DIRECT` | 3.5 CPU s | Frames are not aligned, the page writer reads some of them again, and the write lock would be held for the disk's time |
+| Read a sparse extension of the WAL on the idle core, so that its pages exist | 1 s at most | It helps only such machines, and must guess the merge's size |

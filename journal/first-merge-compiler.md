@@ -33,7 +33,8 @@ Code without counters is never promoted. A compiler directive that excludes a me
 The launcher selects C1 for a watcher whose `data.db` has 256 MiB. That JVM ends after the first part of a pull, or the first round, or the first failure. It leaves the depot paused and keeps pushing until the merge's checkpoint has ended,
 because nothing would keep an application's save from copying those frames afterwards. The second JVM reconnects and continues the pull.
 
-An initial heap of 480 MB avoids a full collection of 100 ms, and raises the memory from 455 to 570 MB. More inlining in C1 cost 0.8 CPU s and gained nothing.
+An initial heap of 480 MB saved 0.25 CPU s of full collections, and raised the memory from 420 to 530 MB. It was removed again, because the storm's virtual machines take 0.4 CPU s to touch that much fresh memory.
+More inlining in C1 cost 0.8 CPU s and gained nothing.
 
 ## What remains
 

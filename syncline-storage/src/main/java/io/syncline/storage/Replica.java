@@ -498,6 +498,11 @@ public final class Replica implements AutoCloseable {
     return getMerger().getMaxEditCount();
   }
 
+  /** Keeps the background checkpoint from starting before a large merge that follows at once. */
+  public void postponeCheckpoint() {
+    walManager.postponeCheckpoint();
+  }
+
   /**
    * Applies or holds each batch, in any order and with any duplicates, then raises the applied
    * vector. It does not fsync: the caller keeps the batches until {@link #makeDurable}. Held

@@ -73,6 +73,9 @@ public final class WalManager implements AutoCloseable {
   private static final long IDLE_POLL_MILLIS = 50;
   private static final long MAX_DELAY_MILLIS = 10_000;
 
+  /** Exceeds the time in which a merge schedules and decodes its batches. */
+  private static final long POSTPONEMENT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Path file;
   private final WalGuard guard;
   private final WalInspector inspector;
@@ -96,6 +99,7 @@ public final class WalManager implements AutoCloseable {
   private CountDownLatch delayEnd = new CountDownLatch(0);
 
   private volatile boolean hasWritten;
+  private volatile long postponedUntilNanos = Clock.SYSTEM.getMonotonicNanos();
 
   /** The open transactions and unfinished checkpoints. Guarded by {@link #barrier}. */
   private int barrierUserCount;
@@ -124,6 +128,11 @@ public final class WalManager implements AutoCloseable {
    */
   public void setCheckpointDelay(long delayMillis) {
     checkpointDelayMillis = delayMillis;
+  }
+
+  /** Makes the replica count as busy for a delayed checkpoint, because a large merge follows. */
+  public void postponeCheckpoint() {
+    postponedUntilNanos = Clock.SYSTEM.getMonotonicNanos() + POSTPONEMENT_NANOS;
   }
 
   public void setBound(WalBound newBound) {
@@ -455,6 +464,7 @@ public final class WalManager implements AutoCloseable {
         if (isActive && isCheckpointLarge()) {
           syncWal(); // An application's commit would otherwise flush these frames.
         }
+        isActive |= Clock.SYSTEM.getMonotonicNanos() - postponedUntilNanos < 0;
         synchronized (barrier) {
           idleMillis = isActive || barrierUserCount > 1 ? 0 : idleMillis + IDLE_POLL_MILLIS;
         }

@@ -1,11 +1,15 @@
 package io.syncline.storage.merge;
 
+import io.syncline.core.batch.Batch;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.integrity.ReplicaPosition;
 import io.syncline.storage.localtrigger.TriggerRetry;
 import io.syncline.storage.log.VersionVector;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a replica for which the batches of one merge were selected, outside the write lock.
@@ -16,6 +20,7 @@ public final class MergeStart {
   private final VersionVector vector;
   private final long replacementCount;
   private long transactionCount;
+  private @Nullable DecodedBatches decodedBatches;
 
   /** Rolls back a transaction of a merge whose batches must be selected again. */
   public static final class OutdatedException extends RuntimeException {
@@ -33,6 +38,18 @@ public final class MergeStart {
 
   public VersionVector getVector() {
     return vector;
+  }
+
+  /** Lets the merge use {@code decoded} once, in place of decoding those batches. */
+  public void setDecodedBatches(@Nullable DecodedBatches decoded) {
+    decodedBatches = decoded;
+  }
+
+  /** Returns the batches that were decoded ahead, if {@code batches} include all of them. */
+  Optional<DecodedBatches> takeDecodedBatches(List<Batch> batches) {
+    DecodedBatches decoded = decodedBatches;
+    decodedBatches = null;
+    return Optional.ofNullable(decoded).filter(ahead -> ahead.isSubsetOf(batches));
   }
 
   /** Call it first in each transaction. Returns the argument for {@link #recordCommit}. */
