@@ -128,6 +128,47 @@ class VersionVectorTest {
   }
 
   @Test
+  void boundsClosedStreamsOutsideCheckpointsAcrossPartitions() {
+    int partitionCount = 300;
+    int maxChangedCount = partitionCount + 2 * PartitionVector.MAX_TOTAL_CLOSED_STREAM_COUNT;
+    VersionVector vector = new VersionVector();
+    Map<Long, Long> expectedOffsets = new TreeMap<>();
+    try (StreamLog log = StreamLog.open(directory.resolve("log.db"), Clock.SYSTEM);
+        Database database = Database.createInMemory()) {
+      AppliedVectorStore store = new AppliedVectorStore(database);
+      store.createTables();
+
+      // Each restart of one depot opens a stream in every partition.
+      for (int restartIndex = 0; restartIndex < 10; restartIndex++) {
+        long firstStreamId = StreamIds.getFirstId(1) + (long) restartIndex * partitionCount;
+        List<StreamHead> heads =
+            IntStream.range(0, partitionCount)
+                .mapToObj(
+                    partitionId ->
+                        new StreamHead(partitionId, firstStreamId + partitionId, 1 + partitionId))
+                .toList();
+        log.callInTransaction(
+            () -> {
+              heads.forEach(log::restartStream);
+              return true;
+            });
+        log.readChangedHeads();
+        log.readChangedHeads();
+        store.advanceVector(heads);
+        heads.forEach(vector::setHead);
+        vector.createCheckpointsIfDue();
+        heads.forEach(head -> expectedOffsets.put(head.streamId(), head.offset()));
+
+        for (VersionVector actual :
+            List.of(vector, log.getHeads(), log.getLogStartOffsets(), store.readVector())) {
+          assertThat(new TreeMap<>(actual)).isEqualTo(expectedOffsets);
+          assertThat(actual.countChangedStreams()).isLessThanOrEqualTo(maxChangedCount);
+        }
+      }
+    }
+  }
+
+  @Test
   void comparesDifferentCheckpointsByReadingFewOfTheirStreams() {
     VersionVector vector = new VersionVector();
     IntStream.range(0, 40_000).forEach(index -> vector.setHead(createHead(2 * index, 1)));

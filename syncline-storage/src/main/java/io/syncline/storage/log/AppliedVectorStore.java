@@ -2,7 +2,10 @@ package io.syncline.storage.log;
 
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.sqlite.UpgradeStep;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Stores a replica's applied vector in {@code _syncline_vector}. The row with the stream id {@code
@@ -71,7 +74,7 @@ public final class AppliedVectorStore {
       }
     }
     if (hasNewRow) {
-      readVector().getPartitions().forEach(this::storeCheckpointIfDue);
+      storeCheckpointsIfDue();
     }
   }
 
@@ -79,18 +82,31 @@ public final class AppliedVectorStore {
     database.executeScript("DELETE FROM _syncline_vector; DELETE FROM _syncline_checkpoint");
   }
 
-  private void storeCheckpointIfDue(int partitionId, PartitionVector partition) {
-    List<Long> streamIds =
-        database.queryList(
-            "SELECT stream_id FROM _syncline_vector WHERE partition_id = ? AND stream_id >= 0",
-            row -> row.getLong(0),
-            partitionId);
-    if (PartitionVector.isCheckpointDue(streamIds)) {
-      long checkpointId = checkpoints.storeCheckpoint(partition.createCheckpoint());
-      database.execute("DELETE FROM _syncline_vector WHERE partition_id = ?", partitionId);
-      insertRow(new StreamHead(partitionId, -1L - partitionId, checkpointId));
-      checkpoints.retainCheckpoints("SELECT end_offset FROM _syncline_vector WHERE stream_id < 0");
+  private void storeCheckpointsIfDue() {
+    Map<Integer, List<Long>> streamIdsByPartition = new TreeMap<>();
+    database.forEachRow(
+        "SELECT partition_id, stream_id FROM _syncline_vector WHERE stream_id >= 0",
+        row ->
+            streamIdsByPartition
+                .computeIfAbsent(row.getInt(0), id -> new ArrayList<>())
+                .add(row.getLong(1)));
+    List<Integer> duePartitionIds = PartitionVector.listDuePartitionIds(streamIdsByPartition);
+    if (duePartitionIds.isEmpty()) {
+      return;
     }
+    Map<Integer, PartitionVector> partitions = readVector().getPartitions();
+    database.execute(
+        "DELETE FROM _syncline_vector WHERE partition_id IN (SELECT value FROM json_each(?))",
+        duePartitionIds.toString());
+    for (int partitionId : duePartitionIds) {
+      long checkpointId =
+          checkpoints.storeCheckpoint(
+              partitions
+                  .getOrDefault(partitionId, new PartitionVector(VectorCheckpoint.EMPTY))
+                  .createCheckpoint());
+      insertRow(new StreamHead(partitionId, -1L - partitionId, checkpointId));
+    }
+    checkpoints.retainCheckpoints("SELECT end_offset FROM _syncline_vector WHERE stream_id < 0");
   }
 
   private void insertRow(StreamHead head) {

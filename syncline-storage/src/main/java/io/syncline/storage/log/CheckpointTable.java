@@ -1,6 +1,8 @@
 package io.syncline.storage.log;
 
+import io.syncline.core.partition.Partitions;
 import io.syncline.pages.sqlite.Database;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -11,10 +13,20 @@ import java.util.zip.CRC32C;
  * has 32 bits of the {@code hashSum}, and then the CRC-32C of the entries. That of no entries is 0.
  */
 record CheckpointTable(Database database, String tableName) {
-  private static final int MAX_CACHED_COUNT = 8;
+  /** Holds the heads, floors and applied offsets of the most partitions that a fleet can have. */
+  private static final int MAX_CACHED_COUNT = 4 * Partitions.MAX_PARTITION_COUNT;
+
+  /** Beyond {@link #MIN_CACHED_COUNT}, it bounds the size of the cached checkpoints. */
+  private static final long MAX_CACHED_BYTES = 8 << 20;
+
+  private static final int MIN_CACHED_COUNT = 8;
 
   /** In the order of their last use. Guarded by itself. */
-  private static final Map<Long, VectorCheckpoint> CHECKPOINTS_BY_ID = new LinkedHashMap<>();
+  private static final Map<Long, VectorCheckpoint> CHECKPOINTS_BY_ID =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  /** Guarded by {@link #CHECKPOINTS_BY_ID}. */
+  private static long cachedByteCount;
 
   void createTable() {
     database.executeScript(
@@ -26,14 +38,21 @@ record CheckpointTable(Database database, String tableName) {
   /** Returns empty if the checkpoint is missing or damaged. */
   Optional<VectorCheckpoint> findCheckpoint(long id) {
     synchronized (CHECKPOINTS_BY_ID) {
-      Optional<VectorCheckpoint> checkpoint =
-          Optional.ofNullable(CHECKPOINTS_BY_ID.remove(id)).or(() -> readCheckpoint(id));
-      checkpoint.ifPresent(found -> CHECKPOINTS_BY_ID.put(id, found));
-      if (CHECKPOINTS_BY_ID.size() > MAX_CACHED_COUNT) {
-        CHECKPOINTS_BY_ID.remove(CHECKPOINTS_BY_ID.keySet().iterator().next());
-      }
-      return checkpoint;
+      return Optional.ofNullable(CHECKPOINTS_BY_ID.get(id))
+          .or(() -> readCheckpoint(id).map(found -> cacheCheckpoint(id, found)));
     }
+  }
+
+  private static VectorCheckpoint cacheCheckpoint(long id, VectorCheckpoint checkpoint) {
+    CHECKPOINTS_BY_ID.put(id, checkpoint);
+    cachedByteCount += checkpoint.getBytes().length;
+    Iterator<VectorCheckpoint> oldest = CHECKPOINTS_BY_ID.values().iterator();
+    while (CHECKPOINTS_BY_ID.size()
+        > (cachedByteCount > MAX_CACHED_BYTES ? MIN_CACHED_COUNT : MAX_CACHED_COUNT)) {
+      cachedByteCount -= oldest.next().getBytes().length;
+      oldest.remove();
+    }
+    return checkpoint;
   }
 
   /** Returns the id. */

@@ -55,17 +55,26 @@ final class LogVectors {
             streamIdsByPartition
                 .computeIfAbsent(row.getInt(0), id -> new ArrayList<>())
                 .add(row.getLong(1)));
-    streamIdsByPartition.forEach(
-        (partitionId, streamIds) -> {
-          if (PartitionVector.isCheckpointDue(streamIds)) {
-            database.runOptionalTransaction(() -> storeCheckpoints(partitionId));
-          }
-        });
+    List<Integer> duePartitionIds = PartitionVector.listDuePartitionIds(streamIdsByPartition);
+    if (!duePartitionIds.isEmpty()) {
+      database.runOptionalTransaction(() -> storeCheckpoints(duePartitionIds));
+    }
   }
 
-  private void storeCheckpoints(int partitionId) {
-    long headsId = storeCheckpoint(readHeads(), partitionId);
-    long floorsId = storeCheckpoint(readStartOffsets(), partitionId);
+  private void storeCheckpoints(List<Integer> partitionIds) {
+    VersionVector heads = readHeads();
+    VersionVector floors = readStartOffsets();
+    partitionIds.forEach(
+        partitionId ->
+            storeCheckpoints(
+                partitionId,
+                storeCheckpoint(heads, partitionId),
+                storeCheckpoint(floors, partitionId)));
+    checkpoints.retainCheckpoints(
+        "SELECT heads_id FROM partition_checkpoint UNION SELECT floors_id FROM partition_checkpoint");
+  }
+
+  private void storeCheckpoints(int partitionId, long headsId, long floorsId) {
 
     long totalByteCount = 0;
     for (Interval retained :
@@ -86,8 +95,6 @@ final class LogVectors {
         headsId,
         floorsId,
         totalByteCount);
-    checkpoints.retainCheckpoints(
-        "SELECT heads_id FROM partition_checkpoint UNION SELECT floors_id FROM partition_checkpoint");
   }
 
   private long storeCheckpoint(VersionVector vector, int partitionId) {

@@ -1,8 +1,10 @@
 package io.syncline.storage.log;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -16,6 +18,9 @@ final class PartitionVector {
    */
   static final int MAX_CLOSED_STREAM_COUNT = 32;
 
+  /** With this many such streams in all partitions together, each partition that has one is due. */
+  static final int MAX_TOTAL_CLOSED_STREAM_COUNT = 256;
+
   /** The offsets that differ from the checkpoint's, zeros included. */
   private final TreeMap<Long, Long> changes = new TreeMap<>();
 
@@ -28,13 +33,34 @@ final class PartitionVector {
     this.checkpoint = checkpoint;
   }
 
-  static boolean isCheckpointDue(Collection<Long> changedStreamIds) {
+  /** Takes the streams of each partition that have changed since its checkpoint. */
+  static List<Integer> listDuePartitionIds(
+      Map<Integer, ? extends Collection<Long>> changedStreamIds) {
+    Map<Integer, Integer> closedCounts = new TreeMap<>();
+    changedStreamIds.forEach(
+        (partitionId, streamIds) ->
+            closedCounts.put(partitionId, streamIds.size() - countDepots(streamIds)));
+    int minClosedCount =
+        closedCounts.values().stream().mapToInt(count -> count).sum()
+                >= MAX_TOTAL_CLOSED_STREAM_COUNT
+            ? 1
+            : MAX_CLOSED_STREAM_COUNT;
+    closedCounts.values().removeIf(count -> count < minClosedCount);
+    return List.copyOf(closedCounts.keySet());
+  }
+
+  private static boolean isCheckpointDue(Collection<Long> changedStreamIds) {
     return changedStreamIds.size() > MAX_CLOSED_STREAM_COUNT
         && changedStreamIds.size() - countDepots(changedStreamIds) >= MAX_CLOSED_STREAM_COUNT;
   }
 
   private static int countDepots(Collection<Long> streamIds) {
     return (int) streamIds.stream().map(StreamIds::getDepotId).distinct().count();
+  }
+
+  /** Returns a live view. */
+  Set<Long> getChangedStreamIds() {
+    return changes.keySet();
   }
 
   PartitionVector createCopy() {

@@ -33,6 +33,9 @@ public final class VersionVector extends AbstractMap<Long, Long> {
    */
   private volatile @Nullable Map<Long, Integer> partitionIdsByStreamId;
 
+  /** No checkpoint is due across the partitions below this number of changed streams. */
+  private int minDueChangeCount = PartitionVector.MAX_TOTAL_CLOSED_STREAM_COUNT;
+
   public VersionVector() {}
 
   /** Copies a vector with its partitions. The streams of any other map belong to partition 0. */
@@ -270,6 +273,21 @@ public final class VersionVector extends AbstractMap<Long, Long> {
   /** Call it after adding streams to a vector that is long-lived. No offset changes. */
   public void createCheckpointsIfDue() {
     partitions.values().forEach(PartitionVector::createCheckpointIfDue);
+    if (partitions.size() > 1 && countChangedStreams() >= minDueChangeCount) {
+      Map<Integer, Set<Long>> changedStreamIds = new TreeMap<>();
+      partitions.forEach(
+          (id, partition) -> changedStreamIds.put(id, partition.getChangedStreamIds()));
+      PartitionVector.listDuePartitionIds(changedStreamIds)
+          .forEach(id -> getPartition(id).createCheckpoint());
+      minDueChangeCount = countChangedStreams() + PartitionVector.MAX_TOTAL_CLOSED_STREAM_COUNT;
+    }
+  }
+
+  /** Returns the number of streams outside the checkpoints, which a copy or a comparison visits. */
+  int countChangedStreams() {
+    return partitions.values().stream()
+        .mapToInt(partition -> partition.getChangedStreamIds().size())
+        .sum();
   }
 
   /** Returns the streams with an offset above 0, in ascending order, including the closed ones. */
