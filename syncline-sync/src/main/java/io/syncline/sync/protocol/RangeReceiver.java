@@ -70,11 +70,17 @@ public final class RangeReceiver {
 
   public void receiveRange(Message message) {
     CompressedRange encoded = message.getRange();
-    if (!services.getLogPartitions().contains(encoded.getPartitionId())) {
+    int depotId = StreamIds.getDepotId(encoded.getStreamId());
+    if (!services.getLogPartitions().contains(encoded.getPartitionId())
+        || !services
+            .getControl()
+            .getView()
+            .getDepotPartitions(depotId)
+            .contains(encoded.getPartitionId())) {
       throw new ProtocolException(
           Text.format(
-              "received a range of partitionId=%d, which this depot does not hold",
-              encoded.getPartitionId()));
+              "received a range of partitionId=%d, which this depot or its author siteId=%d does not hold",
+              encoded.getPartitionId(), depotId));
     }
     groupByteCount +=
         message.getSerializedSize() + computeDecodedSize(encoded) + RANGE_OVERHEAD_BYTES;
