@@ -14,6 +14,7 @@ import io.syncline.sync.site.Site;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,7 +55,7 @@ final class InitCommand extends BaseCommand {
       names = "--partition-column",
       paramLabel = "NAME",
       description =
-          "Divide the rows of every table that has this column, so that a device can hold only some of its values. It cannot be added later.")
+          "Divide the rows of every table that has this column, so that a device can hold only some of its values. It cannot be added later, but may name a column that no table has yet.")
   @Nullable String partitionColumn;
 
   @Mixin UnreplicatedOption unreplicatedOption;
@@ -86,7 +87,7 @@ final class InitCommand extends BaseCommand {
             partitionColumn,
             getContext().clock(),
             new SecureRandom())) {
-      if (partitionColumn != null && !reportOption.isJson) {
+      if (partitionColumn != null) {
         printPartitionPlan(site);
       }
       reportOption.printCreatedSite(getContext(), site);
@@ -95,16 +96,25 @@ final class InitCommand extends BaseCommand {
   }
 
   private void printPartitionPlan(Site site) {
+    List<Table> tables;
     try (Replica replica = site.openReplica()) {
-      for (Table table : replica.getSchema().getCatalog().getLiveTables()) {
-        printLine(
-            TextFormat.escapeControlCharacters(
-                "Table "
-                    + table.getName()
-                    + (table.getPartitionColumn() == null
-                        ? " is shared: every site holds all its rows."
-                        : " is partitioned.")));
-      }
+      tables = replica.getSchema().getCatalog().getLiveTables();
+    }
+    if (!tables.isEmpty()
+        && tables.stream().allMatch(table -> table.getPartitionColumn() == null)) {
+      printWarning(Adoption.describeUnusedPartitionColumn(Objects.requireNonNull(partitionColumn)));
+    }
+    if (reportOption.isJson) {
+      return;
+    }
+    for (Table table : tables) {
+      printLine(
+          TextFormat.escapeControlCharacters(
+              "Table "
+                  + table.getName()
+                  + (table.getPartitionColumn() == null
+                      ? " is shared: every site holds all its rows."
+                      : " is partitioned.")));
     }
     printLine(
         "The fleet has "

@@ -342,6 +342,13 @@ public final class Adoption {
         .toList();
   }
 
+  /** Returns the warning that {@code partitionColumn} may be misspelled. */
+  public static String describeUnusedPartitionColumn(String partitionColumn) {
+    return Text.format(
+        "no replicated table has the column %s, so every site holds every row until a migration creates a table with it",
+        partitionColumn);
+  }
+
   private void checkPartitions(Catalog catalog) {
     if (partitionColumn == null || diagnostics.hasObstacles()) {
       return;
@@ -349,7 +356,7 @@ public final class Adoption {
     diagnostics.setLocation("--partition-column " + partitionColumn);
     if (!catalog.getTables().isEmpty()
         && catalog.getTables().stream().allMatch(table -> table.getPartitionColumn() == null)) {
-      diagnostics.addObstacle("no replicated table has this column", "correct the name");
+      diagnostics.addWarning(describeUnusedPartitionColumn(partitionColumn));
     }
     try {
       PartitionStore.checkNames(PartitionStore.readUsedNames(source, catalog));

@@ -312,9 +312,9 @@ class PartitionSchemaTest extends PartitionTestBase {
           .containsExactly("-1", "7");
       assertThat(
               Adoption.checkDatabase(new Adoption.Request(file, 1, List.of(), "regoin"))
-                  .obstacles()
+                  .warnings()
                   .toString())
-          .contains("no replicated table has this column");
+          .contains("no replicated table has the column regoin");
       source.executeScript("INSERT INTO job VALUES (1.5, 1)");
       assertThat(Adoption.checkDatabase(request).obstacles().toString())
           .contains("job.Region has the value 1.5");
