@@ -140,6 +140,33 @@ class DiscardedWriteSearchTest {
     }
   }
 
+  /** The further edit discards a value that the pass may have tested already. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void retestsCandidatesBeforeTheInterruption(int experimentIndex) {
+    try (CorrectionFleet fleet = new CorrectionFleet(directory, 2, WriterMode.SQL, SCHEMA)) {
+      Replica laptop = fleet.getReplicas().get(1);
+      fleet.publishMigration(SUM_SQL);
+      fleet.editRows(
+          laptop,
+          "UPDATE job SET hours = 5 WHERE id = 1; UPDATE job SET hours = NULL WHERE id IN (2, 3)");
+      receiveEdits(fleet, laptop);
+      fleet.runCorrections();
+      int[] experimentCount = {0};
+      fleet.runReviews(
+          () -> {
+            if (experimentCount[0]++ == experimentIndex) {
+              fleet.editRows(laptop, "UPDATE job SET kind = 3 WHERE id = 1");
+              receiveEdits(fleet, laptop);
+              fleet.runCorrections();
+            }
+          });
+      assertThat(experimentCount[0]).isGreaterThan(experimentIndex);
+      fleet.syncAll();
+      fleet.assertListedWrites("[1] {hours=5}");
+    }
+  }
+
   private static void receiveEdits(CorrectionFleet fleet, Replica laptop) {
     fleet.pushBatches(laptop);
     fleet.pullBatches(fleet.getHeadquarters(), batch -> true);
