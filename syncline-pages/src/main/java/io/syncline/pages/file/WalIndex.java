@@ -81,10 +81,11 @@ final class WalIndex {
       start = end;
     }
     // SQLite maps whole kernel pages, and a reader fails instead of extending the file.
-    long fileSize = file.getSize();
-    int paddingSize = Math.floorMod(-fileSize, MAX_KERNEL_PAGE_SIZE);
+    int lastSegmentIndex = (frameCount + pageNumbers.length - 1 + HEADER_ENTRY_COUNT) / ENTRY_COUNT;
+    long usedSize = (lastSegmentIndex + 1L) * SEGMENT_SIZE;
+    int paddingSize = Math.floorMod(-usedSize, MAX_KERNEL_PAGE_SIZE);
     if (paddingSize > 0) {
-      file.writeBytes(fileSize, wrapBytes(new byte[paddingSize]));
+      file.writeBytes(usedSize, wrapBytes(new byte[paddingSize]));
     }
   }
 
