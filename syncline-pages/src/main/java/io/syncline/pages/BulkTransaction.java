@@ -1,11 +1,13 @@
 package io.syncline.pages;
 
+import io.syncline.pages.btree.PlannedPages;
 import io.syncline.pages.btree.Tree;
 import io.syncline.pages.btree.TreeEraser;
 import io.syncline.pages.btree.TreeScan;
 import io.syncline.pages.file.PageSource;
 import io.syncline.pages.file.PageWriteAbortedException;
 import io.syncline.pages.file.WalTransaction;
+import io.syncline.pages.sort.SortSpace;
 import io.syncline.pages.sqlite.Database;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +26,21 @@ public final class BulkTransaction implements AutoCloseable {
   private final TransactionScope scope;
   private final WalTransaction store;
   private final Path sortPath;
+  private final @Nullable Function<TransactionScope, StreamContext> contextFactory;
   private final Map<TableCopy, TreeScan> scans = new LinkedHashMap<>();
   private @Nullable PageSource scannedSnapshot;
 
   /** The pages that clients have written since the sources were scanned. */
   private final BitSet changedPages = new BitSet();
 
-  BulkTransaction(TransactionScope scope, Path sortPath) {
+  private boolean isIncomplete;
+
+  /** With a {@code contextFactory}, tables are built by the streaming writer. */
+  BulkTransaction(
+      TransactionScope scope,
+      Path sortPath,
+      @Nullable Function<TransactionScope, StreamContext> contextFactory) {
+    this.contextFactory = contextFactory;
     this.scope = scope;
     this.sortPath = sortPath;
     store = scope.store;
@@ -41,6 +52,10 @@ public final class BulkTransaction implements AutoCloseable {
         () -> {
           store.reservePagesForClients(1);
           scannedSnapshot = store.retainSnapshot();
+          if (contextFactory != null) {
+            streamTables(copies, contextFactory.apply(scope));
+            return;
+          }
           for (TableCopy copy : copies) {
             try (TableBuilder builder =
                 new TableBuilder(
@@ -49,6 +64,28 @@ public final class BulkTransaction implements AutoCloseable {
             }
           }
         });
+  }
+
+  /** It ends early if its frames are lost, and the commit then repeats it. */
+  private void streamTables(List<TableCopy> copies, StreamContext context) {
+    try (SortSpace space = context.space()) {
+      PlannedPages pages = new PlannedPages(store, context.tasks(), space);
+      context
+          .tasks()
+          .runTask(
+              () -> {
+                for (TableCopy copy : copies) {
+                  TableLayout source = getLayout(copy.sourceName());
+                  TreeScan scan =
+                      new TreeScan(new Tree(store, source.rootPageNumber, source.tableOrder));
+                  scans.put(copy, scan);
+                  new StreamingTableBuilder(
+                          source, getLayout(copy.targetName()), copy, context, pages)
+                      .buildTable(scan, scope.tasks.getRangeSize() / 2);
+                }
+              });
+      isIncomplete = context.tasks().pollLostFrames();
+    }
   }
 
   /** Commits the deletion of all rows of {@code tableNames}, without an fsync. */
@@ -106,10 +143,13 @@ public final class BulkTransaction implements AutoCloseable {
     scope.commitPlan(
         pages -> {
           changedPages.or(pages);
-          if (store.usesAnyPage(pages)) {
+          if (isIncomplete || store.usesAnyPage(pages)) {
             store.revertAllPages();
             changedPages.clear();
             runTask(work);
+          }
+          if (isIncomplete) {
+            store.repeatRebase();
           }
         });
   }

@@ -1,6 +1,7 @@
 package io.syncline.pages;
 
 import io.syncline.core.time.Clock;
+import io.syncline.pages.btree.StreamTasks;
 import io.syncline.pages.btree.TaskPool;
 import io.syncline.pages.file.LiveDatabase;
 import io.syncline.pages.file.PageWriteAbortedException;
@@ -21,9 +22,9 @@ public final class PageWriter implements AutoCloseable {
   private static final int TASK_EDIT_COUNT = 2048;
 
   /**
-   * Makes {@link #beginTransaction} stream, which bounds its heap and accepts larger rows. It is
-   * off until the streaming writer has passed the fault tests of a whole fleet, and then replaces
-   * the in-memory planner. See journal/streaming-page-writer.md.
+   * Makes {@link #beginTransaction} and table copies stream, which bounds its heap and accepts
+   * larger rows. It is off until the streaming writer has passed the fault tests of a whole fleet,
+   * and then replaces the in-memory planner. See journal/streaming-page-writer.md.
    */
   private static final String STREAMING_PROPERTY = "syncline.pages.streaming";
 
@@ -68,10 +69,15 @@ public final class PageWriter implements AutoCloseable {
   /** Like {@link #beginTransaction}, for any number of rows. */
   public StreamTransaction beginStreamTransaction(Runnable onSnapshot) {
     PlatformSelfTest.checkPlatform(file);
+    TransactionScope scope = openScope(onSnapshot);
+    return new StreamTransaction(scope, createStreamContext(scope));
+  }
+
+  private StreamContext createStreamContext(TransactionScope scope) {
     // Tests lower bufferSize, and with it the heap of the sorts.
     long sortHeapSize = Math.min(2L * settings.bufferSize(), Runtime.getRuntime().maxMemory() / 8);
-    return new StreamTransaction(
-        openScope(onSnapshot),
+    return new StreamContext(
+        new StreamTasks(scope.tasks),
         new SortSpace(file.toAbsolutePath().resolveSibling("."), sortHeapSize),
         (int) (sortHeapSize / 8));
   }
@@ -80,7 +86,9 @@ public final class PageWriter implements AutoCloseable {
   public BulkTransaction beginBulkTransaction() {
     PlatformSelfTest.checkPlatform(file);
     return new BulkTransaction(
-        openScope(() -> {}), file.resolveSibling(file.getFileName() + "-sort"));
+        openScope(() -> {}),
+        file.resolveSibling(file.getFileName() + "-sort"),
+        Boolean.getBoolean(STREAMING_PROPERTY) ? this::createStreamContext : null);
   }
 
   TransactionScope openScope(Runnable onSnapshot) {

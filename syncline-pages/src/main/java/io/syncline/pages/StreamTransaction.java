@@ -56,12 +56,12 @@ public final class StreamTransaction implements PageTransaction {
   private Map<String, List<List<Value>>> exemptedKeys = Map.of();
   private List<Long> sequenceRowids = List.of();
 
-  StreamTransaction(TransactionScope scope, SortSpace space, int bufferSize) {
+  StreamTransaction(TransactionScope scope, StreamContext context) {
     this.scope = scope;
     store = scope.store;
     layouts = scope.layouts;
-    context = new StreamContext(new StreamTasks(scope.tasks), space, bufferSize);
-    pages = new PlannedPages(store, context.tasks(), space);
+    this.context = context;
+    pages = new PlannedPages(store, context.tasks(), context.space());
   }
 
   /**

@@ -4,9 +4,7 @@ import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/**
- * Makes {@link PageWriter#beginTransaction} return a {@link StreamTransaction} in one test class.
- */
+/** Selects the streaming writer for the transactions and table copies of one test class. */
 final class StreamingWriter implements BeforeAllCallback, AfterAllCallback {
   static final String PROPERTY = "syncline.pages.streaming";
 

@@ -66,8 +66,10 @@ public final class PlannedPages implements PageSource {
   }
 
   void checkReleasedOnce(int pageNumber) {
-    if (pageNumber < 2 || releasedPages.putValue(pageNumber, 1) != 0) {
-      throw PageWriteAbortedException.ofCorruptPage(pageNumber, "it is referenced twice");
+    if (pageNumber < 2
+        || store.isPageFree(pageNumber)
+        || releasedPages.putValue(pageNumber, 1) != 0) {
+      throw PageWriteAbortedException.ofCorruptPage(pageNumber, "it is referenced twice, or free");
     }
   }
 

@@ -1,8 +1,10 @@
 package io.syncline.pages.btree;
 
 import io.syncline.pages.btree.EditSet.Range;
+import io.syncline.pages.file.BigEndian;
 import io.syncline.pages.file.PageSource;
 import io.syncline.pages.sort.SortSpace;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,11 @@ public final class PlannedTree {
   /** Receives the payloads of an entry that a client has changed. Null stands for no entry. */
   public interface ChangeVisitor {
     void visitChange(long rowid, byte @Nullable [] oldPayload, byte @Nullable [] newPayload);
+  }
+
+  /** Supplies the rows of {@link #fillTable}. */
+  public interface RangeSource {
+    void addRows(int rangeIndex, TreeScan.EntryVisitor output);
   }
 
   /** A table B-tree has no {@code keyOrder}. The first {@code keyFieldCount} fields are unique. */
@@ -93,6 +100,65 @@ public final class PlannedTree {
         results.length,
         index -> results[index] = rewriteRange(edits, ranges.get(index), isFirst, resolvers));
 
+    joinRanges(results);
+  }
+
+  /** Fills an empty table B-tree from parallel ranges of ascending rowids, if any has a row. */
+  public void fillTable(int rangeCount, RangeSource source) {
+    checkEmpty();
+    RowAppender[] appenders = new RowAppender[rangeCount];
+    pages.tasks.runEach(
+        rangeCount,
+        range -> {
+          appenders[range] = new RowAppender(this);
+          source.addRows(range, appenders[range]);
+          appenders[range].pool.returnAllPages();
+        });
+    List<RowAppender> filled = Arrays.stream(appenders).filter(range -> range.hasRows).toList();
+    for (int index = 1; index < filled.size(); index++) {
+      RowAppender.checkOrder(filled.get(index - 1).lastRowid, filled.get(index).firstRowid);
+    }
+    joinRanges(filled.stream().map(range -> range.writer).toArray(TreeWriter[]::new));
+  }
+
+  public void checkEmpty() {
+    if (openReader(pages.store).loadPage(0, rootPageNumber).cellCount > 0) {
+      throw new IllegalArgumentException("rootPageNumber=" + rootPageNumber + " has entries");
+    }
+  }
+
+  /**
+   * Writes a leaf cell at {@code start} of {@code cells}, and its overflow pages. Returns its size.
+   */
+  int writeCell(
+      long rowid,
+      byte[] payload,
+      int payloadOffset,
+      int size,
+      byte[] cells,
+      int start,
+      PagePool pool) {
+    int offset = Varints.writeValue(cells, start, size);
+    if (format.isTable) {
+      offset = Varints.writeValue(cells, offset, rowid);
+    }
+    int localSize = format.getLocalSize(size);
+    System.arraycopy(payload, payloadOffset, cells, offset, localSize);
+    offset += localSize;
+    if (localSize < size) {
+      hasWrittenOverflow = true;
+      BigEndian.writeInt(
+          cells,
+          offset,
+          pool.writeOverflowPages(
+              format, payload, payloadOffset + localSize, payloadOffset + size));
+      offset += TreeFormat.PAGE_NUMBER_SIZE;
+    }
+    return offset - start;
+  }
+
+  /** Writes the top of the tree, unless every range is null. */
+  private void joinRanges(@Nullable TreeWriter[] results) {
     PagePool pool = new PagePool(pages);
     TreeWriter writer = null;
     for (TreeWriter range : results) {

@@ -1,6 +1,5 @@
 package io.syncline.pages.btree;
 
-import io.syncline.pages.file.BigEndian;
 import io.syncline.pages.file.PageMap;
 import org.jspecify.annotations.Nullable;
 
@@ -267,22 +266,13 @@ final class RangeRewriter {
     if (payloadSize < 0) {
       return payloadSize == EntryResolver.KEEP ? EntryResolver.KEEP : 0;
     }
-    byte[] payload = resolver.getPayload();
-    byte[] cells = changes.newCells;
-    int start = changes.getNewCellOffset();
-    int offset = Varints.writeValue(cells, start, payloadSize);
-    if (format.isTable) {
-      offset = Varints.writeValue(cells, offset, key.rowid);
-    }
-    int localSize = format.getLocalSize(payloadSize);
-    System.arraycopy(payload, 0, cells, offset, localSize);
-    offset += localSize;
-    if (localSize < payloadSize) {
-      tree.hasWrittenOverflow = true;
-      BigEndian.writeInt(
-          cells, offset, pool.writeOverflowPages(format, payload, localSize, payloadSize));
-      offset += TreeFormat.PAGE_NUMBER_SIZE;
-    }
-    return offset - start;
+    return tree.writeCell(
+        key.rowid,
+        resolver.getPayload(),
+        0,
+        payloadSize,
+        changes.newCells,
+        changes.getNewCellOffset(),
+        pool);
   }
 }

@@ -72,7 +72,8 @@ public final class StreamTasks {
     }
   }
 
-  private void runTask(Runnable work) {
+  /** Runs {@code work} on this thread, like a task. */
+  public void runTask(Runnable work) {
     try {
       work.run();
     } catch (FramesLostException e) {
