@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.syncline.core.batch.Batch;
 import io.syncline.core.schema.Table;
+import io.syncline.core.util.Text;
 import io.syncline.core.value.Value;
 import io.syncline.storage.feed.ChangeTracker;
 import io.syncline.storage.feed.ChangedKeys;
@@ -190,8 +191,8 @@ class FeedTest {
         site,
         fleet.commitBatch(
             author,
-            insertSql.formatted(1_000, "job SELECT i, i")
-                + insertSql.formatted(50_000, "page SELECT i")));
+            Text.format(insertSql, 1_000, "job SELECT i, i")
+                + Text.format(insertSql, 50_000, "page SELECT i")));
 
     assertThat(reports).hasSize(1);
     assertThat(reports.get(0).findKeys("job").map(List::size)).contains(1_000);
@@ -231,12 +232,12 @@ class FeedTest {
     createFeed();
     String insertSql =
         "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) INSERT INTO page SELECT hex(randomblob(1 << 15)) FROM n";
-    fleet.executeSql(site, "INSERT INTO job VALUES (1, 10);" + insertSql.formatted(320));
+    fleet.executeSql(site, "INSERT INTO job VALUES (1, 10);" + Text.format(insertSql, 320));
     site.sealEdits();
     assertThat(readLines(site)).hasSize(321).noneMatch(line -> line.startsWith("reload"));
 
     for (int index = 0; index < 4; index++) {
-      fleet.executeSql(site, insertSql.formatted(320));
+      fleet.executeSql(site, Text.format(insertSql, 320));
       site.sealEdits();
     }
     assertThat(countStoredBytes()).isBetween(64L << 20, 129L << 20);
@@ -244,7 +245,7 @@ class FeedTest {
         .hasSize(1603)
         .contains("reload job size_limit", "reload page size_limit");
 
-    fleet.executeSql(author, insertSql.formatted(560));
+    fleet.executeSql(author, Text.format(insertSql, 560));
     author.sealEdits();
     site.mergeBatches(author.getSealedBatches().listBatches(0, Integer.MAX_VALUE), Map.of());
     assertThat(readLines(site)).hasSize(2161).startsWith("reload page size_limit");
