@@ -239,7 +239,7 @@ class MergePassFuzzTest {
         List.of(0L, 4_096L, PassOptions.DEFAULT_SORT_HEAP_SIZE).get(random.nextInt(3));
     passReplica
         .setWriterMode(WriterMode.PAGE)
-        .setPassOptions(new PassOptions(true, sortHeapSize, Long.MAX_VALUE))
+        .setPassOptions(new PassOptions(true, sortHeapSize, random.nextInt(4) == 0 ? 0 : Long.MAX_VALUE))
         .setExecutors(
             random.nextInt(5) == 0
                 ? StorageExecutors.PARALLEL

@@ -1,5 +1,6 @@
 package io.syncline.storage.capture;
 
+import java.util.Optional;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.EnforcingIndexSql;
 import io.syncline.core.schema.Table;
@@ -162,6 +163,35 @@ public final class DuplicateTracker {
   public void pinExemptKeys(Database source) {
     EnforcingIndex.readDefinitions(source)
         .forEach((name, sql) -> getPinnedTokens(name).addAll(KeyTokens.parseExemptTokens(sql)));
+  }
+
+  /** Returns the stored definitions, for {@link #findChangedKeys}. */
+  public Map<String, String> readDefinitions() {
+    return EnforcingIndex.readDefinitions(database);
+  }
+
+  /**
+   * Returns by index name the keys that were exempted or released since {@code oldDefinitions}, or
+   * empty if such a change concerns keys that the definitions do not name.
+   */
+  public Optional<Map<String, List<List<Value>>>> findChangedKeys(Map<String, String> oldDefinitions) {
+    Map<String, List<List<Value>>> keysByIndexName = new TreeMap<>();
+    for (Map.Entry<String, String> definition : readDefinitions().entrySet()) {
+      String oldSql = oldDefinitions.getOrDefault(definition.getKey(), "");
+      if (!oldSql.equals(definition.getValue())) {
+        Set<String> tokens = new HashSet<>(KeyTokens.parseExemptTokens(oldSql));
+        for (String token : KeyTokens.parseExemptTokens(definition.getValue())) {
+          if (!tokens.remove(token)) {
+            tokens.add(token);
+          }
+        }
+        if (tokens.isEmpty() || tokens.contains(KeyTokens.WILDCARD_TOKEN) || tokens.contains(KeyTokens.OVERFLOW_TOKEN)) {
+          return Optional.empty();
+        }
+        keysByIndexName.put(definition.getKey(), tokens.stream().map(KeyTokens::decodeKey).toList());
+      }
+    }
+    return Optional.of(keysByIndexName);
   }
 
   public void unpinKeys() {

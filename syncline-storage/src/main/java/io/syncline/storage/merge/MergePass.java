@@ -117,9 +117,8 @@ final class MergePass {
     committer.openReaders(Math.min(getParallelism(), tableIds.size()));
     try (StreamTransaction transaction = pageWriter.beginStreamTransaction(this::readSnapshot)) {
       committer.configureTransaction(transaction, maxFrameCount);
-      long editCount = Batch.countEdits(batches);
-      if (editCount >= stores.passOptions.minInterleavedEditCount()) {
-        transaction.setMinGapSize(PassOptions.computeGapSize(editCount));
+      if (isLong()) {
+        transaction.setMinGapSize(PassOptions.computeGapSize(Batch.countEdits(batches)));
       }
       phases.runPhase(() -> mergeTables(tableIds, transaction));
       committer.closeReaders();
@@ -129,11 +128,15 @@ final class MergePass {
     return batches;
   }
 
+  private boolean isLong() {
+    return Batch.countEdits(batches) >= stores.passOptions.minLongEditCount();
+  }
+
   private void readSnapshot() {
     committer.acceptRebasableCommits();
     committer.indexUnsealedEdits();
     committer.pinReaders();
-    clocks = new StreamedClocks(stores.database);
+    clocks = new StreamedClocks(stores.database, isLong());
   }
 
   private void mergeTables(List<Integer> tableIds, StreamTransaction transaction) {
@@ -247,8 +250,7 @@ final class MergePass {
         if (attemptCount == MAX_COMMIT_ATTEMPT_COUNT) {
           throw e;
         }
-        committer.exemptKeys(e.getKeysByIndexName());
-        transaction.acceptSchemaChange();
+        committer.exemptKeys(e.getKeysByIndexName(), transaction);
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.syncline.storage.merge;
 
+import io.syncline.storage.capture.DuplicateTracker;
+import io.syncline.pages.StreamTransaction;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
@@ -139,9 +141,14 @@ final class PageCommitter implements AutoCloseable {
   }
 
   /** Commits the exemption of duplicates, which changes the schema and nothing else. */
-  void exemptKeys(Map<String, List<List<Value>>> keysByIndexName) {
-    keysByIndexName.forEach(stores.connection.getDuplicateTracker()::pinKeys);
+  void exemptKeys(Map<String, List<List<Value>>> keysByIndexName, StreamTransaction transaction) {
+    DuplicateTracker duplicates = stores.connection.getDuplicateTracker();
+    Map<String, String> definitions = duplicates.readDefinitions();
+    keysByIndexName.forEach(duplicates::pinKeys);
     changeToken = changeToken.addSchemaChanges(stores.connection.updateExemptions());
+    duplicates
+        .findChangedKeys(definitions)
+        .ifPresentOrElse(transaction::acceptExemptions, transaction::acceptSchemaChange);
   }
 
   /** Passes each of {@code inputs} to a worker, with at most {@code parallelism} at a time. */

@@ -9,16 +9,16 @@ package io.syncline.storage.merge;
  *     on. See journal/one-pass-merge.md.
  * @param sortHeapSize the bytes of sorted changes that stay on the heap; tests lower it with {@code
  *     -Dsyncline.merge.sortHeapSize}
- * @param minInterleavedEditCount from this size on, a merge of the log lets the replica's other
+ * @param minLongEditCount from this size on, a merge of the log lets the replica's other
  *     tasks run during its pass; tests lower it with {@code
- *     -Dsyncline.merge.minInterleavedEditCount}
+ *     -Dsyncline.merge.minLongEditCount}
  */
-public record PassOptions(boolean isEnabled, long sortHeapSize, long minInterleavedEditCount) {
+public record PassOptions(boolean isEnabled, long sortHeapSize, long minLongEditCount) {
   private static final long MIN_GAP_SIZE = 32 << 20;
   private static final long MAX_GAP_SIZE = 128 << 20;
 
   /** A smaller merge takes a few seconds. */
-  private static final long MIN_INTERLEAVED_EDIT_COUNT = 1_000_000;
+  private static final long MIN_LONG_EDIT_COUNT = 1_000_000;
 
   public static final long DEFAULT_SORT_HEAP_SIZE =
       Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 10);
@@ -27,7 +27,7 @@ public record PassOptions(boolean isEnabled, long sortHeapSize, long minInterlea
     return new PassOptions(
         Boolean.getBoolean("syncline.merge.onePass"),
         Long.getLong("syncline.merge.sortHeapSize", DEFAULT_SORT_HEAP_SIZE),
-        Long.getLong("syncline.merge.minInterleavedEditCount", MIN_INTERLEAVED_EDIT_COUNT));
+        Long.getLong("syncline.merge.minLongEditCount", MIN_LONG_EDIT_COUNT));
   }
 
   /** Returns the bytes of the WAL that a long pass leaves to other commits. */

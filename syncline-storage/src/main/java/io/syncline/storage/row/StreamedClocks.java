@@ -29,6 +29,7 @@ public final class StreamedClocks {
   /** Other commits may add or remove runs of this total size in a table. */
   private static final long MAX_OVERWRITTEN_BYTES = 16 << 20;
 
+  private final long maxMergedBytes;
   private final long lastReservedBlockId;
   private final AtomicLong lastBlockId;
   private final Map<Integer, TableChange> changesByTableId = new ConcurrentSkipListMap<>();
@@ -37,8 +38,12 @@ public final class StreamedClocks {
   private record TableChange(
       List<ClockRun> initialRuns, List<ClockRun> absorbedRuns, List<ClockRun> addedRuns) {}
 
-  /** {@code database} must show the snapshot of the pass. */
-  public StreamedClocks(Database database) {
+  /**
+   * {@code database} must show the snapshot of the pass. With {@code compactsLargeRuns}, the pass
+   * takes longer, but no compaction has to write its clocks again.
+   */
+  public StreamedClocks(Database database, boolean compactsLargeRuns) {
+    maxMergedBytes = compactsLargeRuns ? Long.MAX_VALUE : RowClocks.MAX_INLINE_COMPACTION_BYTES;
     lastReservedBlockId = TableRuns.readLastBlockId(database) + RESERVED_ID_COUNT;
     lastBlockId = new AtomicLong(lastReservedBlockId);
   }
@@ -55,7 +60,7 @@ public final class StreamedClocks {
         expectedRowCount == 0
             ? 0
             : new ClockCompactor(stored)
-                .countDueRuns(expectedRowCount * BYTES_PER_ROW, Long.MAX_VALUE);
+                .countDueRuns(expectedRowCount * BYTES_PER_ROW, maxMergedBytes);
     return new StreamingCursor(table, stored, absorbedCount, output);
   }
 

@@ -105,7 +105,7 @@ final class BacklogScheduler implements AutoCloseable {
 
   private static boolean isLong(Replica replica, long editCount) {
     PassOptions options = replica.getPassOptions();
-    return options.isEnabled() && editCount >= options.minInterleavedEditCount();
+    return options.isEnabled() && editCount >= options.minLongEditCount();
   }
 
   private boolean runTasksUntil(CompletableFuture<?> phase) {
