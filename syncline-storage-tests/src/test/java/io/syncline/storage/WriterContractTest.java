@@ -86,6 +86,8 @@ class WriterContractTest {
                 generateSql(random, 60) + "UPDATE job SET note = 'n" + round + "' WHERE id < 20"));
       }
       authors.forEach(author -> author.mergeBatches(batches, Map.of()));
+      // The start of a merge removes saves without an edit, unless one with an edit precedes them.
+      concurrentSql.add("INSERT INTO job(id) VALUES (" + (KEY_COUNT + round) + ")");
       Stream.generate(() -> generateSql(random, 3)).limit(8).forEach(concurrentSql::add);
       concurrentSql.forEach(sqlSite.getDatabase()::executeScript);
       // This batch is later than the application's edits, so it wins against them.

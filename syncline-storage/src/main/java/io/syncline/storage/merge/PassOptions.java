@@ -15,7 +15,9 @@ package io.syncline.storage.merge;
  */
 public record PassOptions(boolean isEnabled, long sortHeapSize, long minLongEditCount) {
   private static final long MIN_GAP_SIZE = 32 << 20;
-  private static final long MAX_GAP_SIZE = 128 << 20;
+
+  /** Early merges may fill half of it, which stays below the size of a large checkpoint. */
+  private static final long MAX_GAP_SIZE = 64 << 20;
 
   /** A smaller merge takes a few seconds. */
   private static final long MIN_LONG_EDIT_COUNT = 1_000_000;
