@@ -51,6 +51,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Page merge](page-merge.md) | How does a merge use the page writer while applications edit the same rows? |
 | [Merge pipeline](merge-pipeline.md), [pull pipeline](pull-pipeline.md) | What happens between the first byte and the commit, and what overlaps? |
 | [Write scheduling](write-scheduling.md), and the earlier [merge pacing](merge-pacing.md) | How does sync share the write lock with applications? |
+| [One-pass merge](one-pass-merge.md) | How is any backlog merged in one commit, while the site goes on sealing and pushing? |
 | [Page size](page-size.md) | Do smaller pages make a merge faster? |
 | [Device memory](device-memory.md) | How does a sync stay within 512 MB? |
 | [Duplicate batches](duplicate-batches.md) | How is an old duplicate told from a batch of a fork? |

@@ -75,7 +75,14 @@ A logged edit should show within 150 s, so the period stays near 120 s. A pause 
 
 ## Measurements
 
-MEASUREMENTS
+`bench merge` on two cores of a machine with a load average near 100, which doubles CPU times. Each line is one run, with one save a second.
+
+| 60 million edits | Seconds | CPU seconds | Written, GB | Memory, MB | Slowest save, ms |
+|---|---|---|---|---|---|
+| Planner | 874 | 1,451 | 262 | 493 | 267 |
+| Pass | 56 | 103 | 15.1 | 596 | 159 |
+
+The planner plans a table again after each save to it, so saves triple its writes.
 
 ## What failed
 

@@ -2,6 +2,7 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.RowState;
@@ -107,9 +108,10 @@ class MergePassFuzzTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("syncline.pass.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("syncline.pass.seedCount", 12));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("syncline.pass.seedCount", 16));
   }
 
+  @Tag("full")
   @ParameterizedTest
   @MethodSource("listSeeds")
   void passEqualsSqlWriter(long seed) {
