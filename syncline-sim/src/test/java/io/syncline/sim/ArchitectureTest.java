@@ -9,6 +9,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.syncline.pages.StreamTransaction;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
@@ -114,7 +115,9 @@ class ArchitectureTest {
         .as("the SQL writer, a step of a migration, and the repair of schema drift")
         .containsOnly("SqlTableWriter", "DeferredValues", "RowRecovery");
     assertThat(listCallerNames(PageTransaction.class, "putRows", "putLastRows"))
-        .containsOnly("PageMerge", "PageTableWriter", "PageInternalRowWriter");
+        .containsOnly("PageMerge", "PageTableWriter", "PageInternalRowWriter", "MergePass");
+    assertThat(listCallerNames(StreamTransaction.class, "openSink"))
+        .containsOnly("StreamedTableWriter", "InternalRowSinks");
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.syncline.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Tag;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.DeletedRow;
 import io.syncline.core.row.RowState;
@@ -39,6 +38,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -241,7 +241,8 @@ class MergePassFuzzTest {
         List.of(0L, 4_096L, PassOptions.DEFAULT_SORT_HEAP_SIZE).get(random.nextInt(3));
     passReplica
         .setWriterMode(WriterMode.PAGE)
-        .setPassOptions(new PassOptions(true, sortHeapSize, random.nextInt(4) == 0 ? 0 : Long.MAX_VALUE))
+        .setPassOptions(
+            new PassOptions(true, sortHeapSize, random.nextInt(4) == 0 ? 0 : Long.MAX_VALUE))
         .setExecutors(
             random.nextInt(5) == 0
                 ? StorageExecutors.PARALLEL

@@ -1,6 +1,5 @@
 package io.syncline.storage.capture;
 
-import java.util.Optional;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.EnforcingIndexSql;
 import io.syncline.core.schema.Table;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -174,7 +174,8 @@ public final class DuplicateTracker {
    * Returns by index name the keys that were exempted or released since {@code oldDefinitions}, or
    * empty if such a change concerns keys that the definitions do not name.
    */
-  public Optional<Map<String, List<List<Value>>>> findChangedKeys(Map<String, String> oldDefinitions) {
+  public Optional<Map<String, List<List<Value>>>> findChangedKeys(
+      Map<String, String> oldDefinitions) {
     Map<String, List<List<Value>>> keysByIndexName = new TreeMap<>();
     for (Map.Entry<String, String> definition : readDefinitions().entrySet()) {
       String oldSql = oldDefinitions.getOrDefault(definition.getKey(), "");
@@ -185,10 +186,13 @@ public final class DuplicateTracker {
             tokens.add(token);
           }
         }
-        if (tokens.isEmpty() || tokens.contains(KeyTokens.WILDCARD_TOKEN) || tokens.contains(KeyTokens.OVERFLOW_TOKEN)) {
+        if (tokens.isEmpty()
+            || tokens.contains(KeyTokens.WILDCARD_TOKEN)
+            || tokens.contains(KeyTokens.OVERFLOW_TOKEN)) {
           return Optional.empty();
         }
-        keysByIndexName.put(definition.getKey(), tokens.stream().map(KeyTokens::decodeKey).toList());
+        keysByIndexName.put(
+            definition.getKey(), tokens.stream().map(KeyTokens::decodeKey).toList());
       }
     }
     return Optional.of(keysByIndexName);

@@ -1,18 +1,18 @@
 package io.syncline.storage.merge;
 
-import io.syncline.storage.capture.DuplicateTracker;
-import io.syncline.pages.StreamTransaction;
 import io.syncline.core.batch.Batch;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.schema.Catalog;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.pages.PageTransaction;
+import io.syncline.pages.StreamTransaction;
 import io.syncline.pages.btree.TaskPool;
 import io.syncline.pages.file.PageCommit;
 import io.syncline.pages.file.PageWriteAbortedException;
 import io.syncline.pages.file.WalInspector;
 import io.syncline.pages.sqlite.Database;
+import io.syncline.storage.capture.DuplicateTracker;
 import io.syncline.storage.component.MergeObserver;
 import io.syncline.storage.component.MergeScope;
 import io.syncline.storage.row.CommitListener;

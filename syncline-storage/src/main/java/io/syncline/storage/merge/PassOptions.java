@@ -9,9 +9,8 @@ package io.syncline.storage.merge;
  *     on. See journal/one-pass-merge.md.
  * @param sortHeapSize the bytes of sorted changes that stay on the heap; tests lower it with {@code
  *     -Dsyncline.merge.sortHeapSize}
- * @param minLongEditCount from this size on, a merge of the log lets the replica's other
- *     tasks run during its pass; tests lower it with {@code
- *     -Dsyncline.merge.minLongEditCount}
+ * @param minLongEditCount from this size on, a merge of the log lets the replica's other tasks run
+ *     during its pass; tests lower it with {@code -Dsyncline.merge.minLongEditCount}
  */
 public record PassOptions(boolean isEnabled, long sortHeapSize, long minLongEditCount) {
   private static final long MIN_GAP_SIZE = 32 << 20;
