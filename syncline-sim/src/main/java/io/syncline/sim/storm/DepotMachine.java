@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class DepotMachine extends Machine {
     try (SiteProcess server =
         new SiteProcess(
             outputDirectory,
+            CompletableFuture.completedFuture(true),
             "serve",
             getDirectory(),
             "--listen",

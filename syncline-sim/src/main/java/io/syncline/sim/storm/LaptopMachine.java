@@ -35,6 +35,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
@@ -113,7 +114,7 @@ final class LaptopMachine extends Machine {
 
   private void fillQuarantineAndUnpin(StormPlan plan) throws Exception {
     try (Replica replica = Replica.open(getDatabaseFile(getName()), Clock.SYSTEM)) {
-      SiteProcess watcher = startWatcher();
+      SiteProcess watcher = startWatcher(CompletableFuture.completedFuture(true));
       try (watcher) {
         Timer.waitUntil(
             "the quarantine had editCount=" + plan.countHeldEdits(),
@@ -138,7 +139,8 @@ final class LaptopMachine extends Machine {
       SqlClient client = SqlClient.openWithDefaults(file);
       sleepUntilEpochMillis(startMillis + plan.drawConnectDelayMillis(index));
       recordMilestone(getName(), Milestone.CONNECT);
-      try (SiteProcess watcher = startWatcher()) {
+      CompletableFuture<Boolean> hasBacklog = new CompletableFuture<>();
+      try (SiteProcess watcher = startWatcher(hasBacklog)) {
         List<Long> commitMillis = new ArrayList<>();
         ProbeWriter application =
             new ProbeWriter(
@@ -147,10 +149,11 @@ final class LaptopMachine extends Machine {
                 SAVE_INTERVAL,
                 id -> commitMillis.add(System.currentTimeMillis()));
         Future<Boolean> round = startTask("round", () -> recordFirstRound(watcher));
-        Future<Boolean> merges = startTask("merges", () -> recordMerges(database, round));
         Timer.waitUntil(
             getName() + " had the backlog", getTimeout(), QUERY_INTERVAL, backlog::isComplete);
         recordMilestone(getName(), Milestone.BACKLOG);
+        hasBacklog.complete(true);
+        Future<Boolean> merges = startTask("merges", () -> recordMerges(database, round));
         VisibilityRecorder recorder = new VisibilityRecorder(plan, index, file, outputDirectory);
         Future<Boolean> visibility =
             startTask("visibility", () -> recorder.recordUntilFinalSaves(startMillis));
@@ -202,12 +205,12 @@ final class LaptopMachine extends Machine {
   private void recordMerges(Database database, Future<Boolean> round) {
     VersionVector recorded = new VersionVector();
     while (!round.isDone()) {
-      Timer.sleepMillis(POLL_INTERVAL.toMillis());
       VersionVector applied = MergeStart.readState(database).getVector();
       if (!applied.equals(recorded)) {
         appendRecord(new AppliedRecord(getName(), System.currentTimeMillis(), applied));
         recorded = applied;
       }
+      Timer.sleepMillis(POLL_INTERVAL.toMillis());
     }
   }
 
@@ -221,8 +224,9 @@ final class LaptopMachine extends Machine {
     }
   }
 
-  private SiteProcess startWatcher() throws IOException {
-    return new SiteProcess(outputDirectory, "sync", getDirectory(), "--watch", "--json");
+  private SiteProcess startWatcher(Future<?> isQueryAllowed) throws IOException {
+    return new SiteProcess(
+        outputDirectory, isQueryAllowed, "sync", getDirectory(), "--watch", "--json");
   }
 
   @Override

@@ -33,12 +33,20 @@ final class SiteProcess implements AutoCloseable {
   private final Path directory;
   private final Future<Boolean> sampler;
 
-  /** Starts {@code syncline command directory options}. */
-  SiteProcess(Path outputDirectory, String command, Path directory, String... options)
+  /**
+   * Starts {@code syncline command directory options}. The sampler opens the site's databases only
+   * when {@code isQueryAllowed} has completed, since each connection parses every new schema.
+   */
+  SiteProcess(
+      Path outputDirectory,
+      Future<?> isQueryAllowed,
+      String command,
+      Path directory,
+      String... options)
       throws IOException {
     this.directory = directory;
     process = createBuilder(command, directory, options).start();
-    sampler = Machine.startTask("sampler", () -> sampleUntilExit(outputDirectory));
+    sampler = Machine.startTask("sampler", () -> sampleUntilExit(outputDirectory, isQueryAllowed));
   }
 
   /** Uses the installation's launcher, without the JVM options of this process. */
@@ -78,10 +86,16 @@ final class SiteProcess implements AutoCloseable {
     return process.inputReader(StandardCharsets.UTF_8);
   }
 
-  private void sampleUntilExit(Path outputDirectory) {
+  private void sampleUntilExit(Path outputDirectory, Future<?> isQueryAllowed) {
     SiteLayout layout = new SiteLayout(directory);
     Duration previousCpuTime = Duration.ZERO;
-    long maxWalByteCount = pollMaxWalBytes();
+    long maxWalByteCount = 0;
+    long maxMemoryByteCount = 0;
+    do {
+      maxWalByteCount = Math.max(maxWalByteCount, pollMaxWalBytes());
+      maxMemoryByteCount =
+          Math.max(maxMemoryByteCount, ProcessMemory.readPrivateBytes(process.toHandle()));
+    } while (!isQueryAllowed.isDone() && process.isAlive());
     try (StreamLog log = StreamLog.open(layout.getLogFile(), Clock.SYSTEM);
         Database database = Database.openReadOnly(layout.getDatabaseFile())) {
       for (; process.isAlive(); maxWalByteCount = pollMaxWalBytes()) {
@@ -93,12 +107,13 @@ final class SiteProcess implements AutoCloseable {
                 directory.getFileName().toString(),
                 System.currentTimeMillis(),
                 cpuTime.minus(previousCpuTime).toMillis() / 1e3,
-                ProcessMemory.readPrivateBytes(process.toHandle()),
+                Math.max(maxMemoryByteCount, ProcessMemory.readPrivateBytes(process.toHandle())),
                 maxWalByteCount,
                 layout.getDatabaseFile().toFile().length(),
                 log.countRetainedBytes(),
                 log.getReader().countBytes(applied.listMissing(log.getHeads()))));
         previousCpuTime = cpuTime;
+        maxMemoryByteCount = 0;
       }
     }
   }
