@@ -33,6 +33,9 @@ Code without counters is never promoted. A compiler directive that excludes a me
 The launcher selects C1 for a watcher whose `data.db` has 256 MiB. That JVM ends after the first part of a pull, or the first round, or the first failure. It leaves the depot paused and keeps pushing until the merge's checkpoint has ended,
 because nothing would keep an application's save from copying those frames afterwards. The second JVM reconnects and continues the pull.
 
+The first version lost a SIGTERM that arrived after its last check, because the JVM's handler only queues a signal. That seemed a tiny window, but loading JNA lay inside it, and a test hit it at once.
+The stop signals now get their default action 100 ms before that check.
+
 An initial heap of 480 MB saved 0.25 CPU s of full collections, and raised the memory from 420 to 530 MB. It was removed again, because the storm's virtual machines take 0.4 CPU s to touch that much fresh memory.
 More inlining in C1 cost 0.8 CPU s and gained nothing.
 
@@ -40,5 +43,4 @@ More inlining in C1 cost 0.8 CPU s and gained nothing.
 
 - Windows has no `exec`, and the JDBC driver does not own its JVM. Both keep both compilers.
 - The rest of a long pull starts a few seconds later, and C1 compiles it again.
-- A SIGTERM that arrives between the last check and `execv` is lost.
 - Under C1, a record's generated `equals` and a capturing lambda go through method handles, and cost 50 to 100 ns. Code that runs for each row should avoid both.

@@ -2,7 +2,9 @@ package io.syncline.cli.process;
 
 import com.sun.jna.Function;
 import com.sun.jna.LastErrorException;
+import com.sun.jna.Memory;
 import com.sun.jna.NativeLibrary;
+import com.sun.jna.Pointer;
 import io.syncline.core.SynclineException;
 import io.syncline.pages.file.WalInspector;
 import java.io.File;
@@ -28,6 +30,17 @@ public final class ProcessHandover {
   private static final long POLL_MILLIS = 100;
   private static final int MAX_POLL_COUNT = 600;
 
+  /** SIGHUP, SIGINT and SIGTERM. */
+  private static final List<Integer> STOP_SIGNALS = List.of(1, 2, 15);
+
+  /** Lets the JVM start the shutdown for a signal that its handler has queued already. */
+  private static final long SIGNAL_DISPATCH_MILLIS = 100;
+
+  /** Exceeds {@code struct sigaction}, which starts with the handler, on Linux and macOS. */
+  private static final int SIGACTION_BYTES = 256;
+
+  private static final long SIG_DFL = 0;
+  private static final long SIG_IGN = 1;
   private static final int F_SETFD = 2;
   private static final int FD_CLOEXEC = 1;
   private static final int FIRST_PRIVATE_DESCRIPTOR = 3;
@@ -61,29 +74,61 @@ public final class ProcessHandover {
     }
   }
 
-  /** Runs the launcher with {@code arguments} in this process. Returns only if that fails. */
-  public static void replaceProcess(List<String> arguments) {
+  /**
+   * Runs the launcher with {@code arguments} in this process. Returns only if that fails, or if
+   * {@code shutdown} is requested. Call it when no node is running, because a stop signal then ends
+   * the process at once.
+   */
+  public static void replaceProcess(List<String> arguments, ShutdownSignal shutdown)
+      throws InterruptedException {
     String launcher =
         SynclineLauncher.findHomeDirectory().orElseThrow().resolve("bin/syncline").toString();
     List<String> command = new ArrayList<>(List.of("sh", launcher));
     command.addAll(arguments);
+    List<Runnable> restorers = new ArrayList<>();
     try {
-      NativeLibrary process = NativeLibrary.getProcess();
-      process.getFunction("setenv").invokeInt(new Object[] {VARIABLE, "1", 1});
-      // The JVM opens files without O_CLOEXEC, so their locks would outlive it.
-      Function fcntl = process.getFunction("fcntl", 2 << FIXED_ARGUMENT_COUNT_SHIFT);
-      for (String name : Objects.requireNonNullElse(new File("/dev/fd").list(), new String[0])) {
-        int descriptor = Integer.parseInt(name);
-        if (descriptor >= FIRST_PRIVATE_DESCRIPTOR) {
-          fcntl.invokeInt(new Object[] {descriptor, F_SETFD, FD_CLOEXEC});
-        }
+      STOP_SIGNALS.forEach(signal -> restorers.add(removeHandler(signal)));
+      getFunction("setenv", 0).invokeInt(new Object[] {VARIABLE, "1", 1});
+      Thread.sleep(SIGNAL_DISPATCH_MILLIS);
+      markDescriptorsCloseOnExec();
+      if (!shutdown.isRequested()) {
+        getFunction("execv", Function.THROW_LAST_ERROR)
+            .invokeInt(new Object[] {"/bin/sh", command.toArray(String[]::new)});
       }
-      process
-          .getFunction("execv", Function.THROW_LAST_ERROR)
-          .invokeInt(new Object[] {"/bin/sh", command.toArray(String[]::new)});
     } catch (LastErrorException | LinkageError e) {
       LoggerFactory.getLogger(ProcessHandover.class)
           .warn("cannot run {}, so large merges take longer: {}", launcher, e.toString());
+    } finally {
+      restorers.forEach(Runnable::run);
     }
+  }
+
+  /**
+   * The JVM's handler only queues a signal, which {@code execv} would discard. Returns what
+   * restores the handler.
+   */
+  private static Runnable removeHandler(int signal) {
+    Function sigaction = getFunction("sigaction", 0);
+    Memory action = new Memory(SIGACTION_BYTES);
+    sigaction.invokeInt(new Object[] {signal, null, action});
+    if (Pointer.nativeValue(action.getPointer(0)) != SIG_IGN) {
+      getFunction("signal", 0).invokePointer(new Object[] {signal, SIG_DFL});
+    }
+    return () -> sigaction.invokeInt(new Object[] {signal, action, null});
+  }
+
+  /** The JVM opens files without O_CLOEXEC, so their locks would outlive it. */
+  private static void markDescriptorsCloseOnExec() {
+    Function fcntl = getFunction("fcntl", 2 << FIXED_ARGUMENT_COUNT_SHIFT);
+    for (String name : Objects.requireNonNullElse(new File("/dev/fd").list(), new String[0])) {
+      int descriptor = Integer.parseInt(name);
+      if (descriptor >= FIRST_PRIVATE_DESCRIPTOR) {
+        fcntl.invokeInt(new Object[] {descriptor, F_SETFD, FD_CLOEXEC});
+      }
+    }
+  }
+
+  private static Function getFunction(String name, int callFlags) {
+    return NativeLibrary.getProcess().getFunction(name, callFlags);
   }
 }
