@@ -13,6 +13,7 @@ import io.syncline.storage.feed.ChangeTracker;
 import io.syncline.storage.feed.ChangedKeys;
 import io.syncline.storage.feed.FeedConsumer;
 import io.syncline.storage.feed.ReloadReason;
+import io.syncline.storage.merge.PassOptions;
 import io.syncline.storage.merge.WriterMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class FeedTest {
@@ -88,9 +90,9 @@ class FeedTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"SQL", "PAGE"})
-  void omitsLostWritesAndOtherTables(WriterMode mode) {
-    site.setWriterMode(mode);
+  @CsvSource({"SQL, false", "PAGE, false", "PAGE, true"})
+  void omitsLostWritesAndOtherTables(WriterMode mode, boolean usesPass) {
+    site.setWriterMode(mode).setPassOptions(new PassOptions(usesPass, 0, Long.MAX_VALUE));
     mergeBatches(
         site, fleet.commitBatch(author, "INSERT INTO job VALUES (1, 10), (2, 20), (3, 30)"));
     createFeed("job");
@@ -207,6 +209,26 @@ class FeedTest {
         .hasSize(40)
         .allMatch(report -> report.findKeys("page").isPresent());
     assertThat(countStoredBytes()).isBetween(1L << 20, 3L << 20);
+  }
+
+  @Test
+  void omitsListenersKeysOfTableThatExceedsByteLimit() {
+    fleet.publishMigration("CREATE TABLE link(url TEXT PRIMARY KEY)");
+    List.of(author, site).forEach(fleet::applyMigrations);
+    String keysSql =
+        " WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 100) SELECT i || hex(zeroblob(5e4)) FROM n";
+
+    ChangedKeys changes =
+        ReplicaFixture.trackChanges(
+            site,
+            () -> {
+              mergeBatches(site, fleet.commitBatch(author, "INSERT INTO page" + keysSql));
+              mergeBatches(site, fleet.commitBatch(author, "INSERT INTO link" + keysSql));
+            });
+
+    assertThat(changes.getTableNames()).containsExactly("link", "page");
+    assertThat(changes.findKeys("page").map(List::size)).contains(100);
+    assertThat(changes.findKeys("link")).isEmpty();
   }
 
   @Test

@@ -55,7 +55,8 @@ class RebuildTest {
   void removesAnEditThatTheSnapshotLacks(String sql) {
     mergeBatches(device, fleet.commitBatch(forger, sql));
 
-    assertThat(rebuildDevice().getChangedTables()).containsExactly("job");
+    assertThat(ReplicaFixture.trackChanges(device, this::rebuildDevice).getTableNames())
+        .containsExactly("job");
 
     assertThat(device.computeDigest()).isEqualTo(depot.computeDigest());
     assertThat(device.getStatus().pendingEditCount()).isZero();

@@ -16,6 +16,8 @@ import io.syncline.core.schema.Catalog;
 import io.syncline.core.time.Clock;
 import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.storage.batch.AppliedBatches;
+import io.syncline.storage.feed.ChangeTracker;
+import io.syncline.storage.feed.ChangedKeys;
 import io.syncline.storage.merge.MergeResult;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -133,6 +135,17 @@ public final class ReplicaFixture implements Clock, AutoCloseable {
             replica.getSealedBatches().listBatches(sequence, 1).get(0).getEncoded().readAll());
     BatchValidator.validateBatch(batch, replica.getSchema().getCatalog());
     return batch;
+  }
+
+  /** Returns what a listener of {@code replica} learns of {@code work}. */
+  static ChangedKeys trackChanges(Replica replica, Runnable work) {
+    ChangedKeys changes = new ChangedKeys();
+    ChangeTracker tracker = new ChangeTracker(changes::addChanges);
+    tracker.startTracking(replica.getSchema().getSiteContext());
+    replica.getChangeReporter().setTracker(tracker);
+    work.run();
+    tracker.stopTracking();
+    return changes;
   }
 
   static MergeResult mergeBatches(Replica replica, Batch... batches) {

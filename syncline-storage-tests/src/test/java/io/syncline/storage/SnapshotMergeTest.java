@@ -57,7 +57,7 @@ class SnapshotMergeTest {
     }
     fleet.executeSql(depot, "UPDATE job SET state = 'b'");
 
-    assertThat(loadSnapshot().findChangedKeys("job")).isEmpty();
+    assertThat(ReplicaFixture.trackChanges(laptop, this::loadSnapshot).findKeys("job")).isEmpty();
 
     assertThat(queryRows(laptop, SELECT_JOBS))
         .containsExactly("1,'b','own'", "3,'b','n'", "4,'own','own'");
@@ -108,7 +108,7 @@ class SnapshotMergeTest {
     fleet.executeSql(laptop, "CREATE INDEX local_note ON job(note)");
     fleet.executeSql(depot, "UPDATE job SET note = 'x' WHERE id = 2");
 
-    assertThat(loadSnapshot().findChangedKeys("job")).isEmpty();
+    assertThat(ReplicaFixture.trackChanges(laptop, this::loadSnapshot).findKeys("job")).isEmpty();
 
     assertThat(queryRows(laptop, "SELECT label FROM job INDEXED BY local_note WHERE note = 'x'"))
         .containsExactly("'ax'");

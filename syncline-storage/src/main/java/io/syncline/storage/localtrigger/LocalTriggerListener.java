@@ -13,20 +13,17 @@ import io.syncline.core.schema.Column;
 import io.syncline.core.schema.Table;
 import io.syncline.core.value.Value;
 import io.syncline.pages.sqlite.Database;
-import io.syncline.storage.row.CommitListener;
+import io.syncline.storage.row.RowChangeSink;
 import io.syncline.storage.row.RowOperation;
 import io.syncline.storage.row.RowValues;
-import io.syncline.storage.row.SqlTableWriter;
 import io.syncline.storage.row.StoredRows;
 import io.syncline.storage.schema.TableInfo;
 import io.syncline.storage.schema.TableInfo.IndexColumn;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Reduces each operation on a replicated table to its net change, and adds that to a {@link
  * RowChangeQueue}. It takes each key at most once between two calls of {@link #applyChanges}.
  */
-public final class LocalTriggerListener implements CommitListener {
+public final class LocalTriggerListener implements RowChangeSink {
   /** {@code columns} starts with the key. */
   private record QueuedTable(
       StagedChanges changes, List<Column> columns, Map<Integer, Integer> indexesByColumnId) {
@@ -60,13 +57,13 @@ public final class LocalTriggerListener implements CommitListener {
   }
 
   /**
-   * Runs a {@link PartitionRemoval} of the rows outside {@code subscription}, and returns the
-   * tables that it has changed. Call it before any change is queued. The next {@link #applyChanges}
-   * then restores the {@link RemovedRowArchive} of each partition that the site regains.
+   * Runs a {@link PartitionRemoval} of the rows outside {@code subscription}. Call it before any
+   * change is queued. The next {@link #applyChanges} then restores the {@link RemovedRowArchive} of
+   * each partition that the site regains.
    */
-  public List<Table> removeOtherPartitions(Catalog catalog, Subscription subscription) {
+  public void removeOtherPartitions(Catalog catalog, Subscription subscription) {
     canGainPartitions = true;
-    return new PartitionRemoval(database, schema, monitor, subscription, this::createTarget)
+    new PartitionRemoval(database, schema, monitor, subscription, this::createTarget)
         .removeRows(catalog.getLiveTables());
   }
 
@@ -107,38 +104,25 @@ public final class LocalTriggerListener implements CommitListener {
     }
   }
 
-  @Override
-  public void onRowRetraction(Table table, RowKey key) {
-    throw new IllegalStateException(
-        "local triggers need the SQL writer for table " + table.getName());
-  }
-
-  @Override
-  public void onTableReset(Table table) {
-    throw new IllegalStateException(
-        "local triggers need each changed row of table " + table.getName());
-  }
-
   /**
    * Queues the changes that make {@code table} equal to the one in the attached database {@code
-   * schemaName}, and passes them to {@code listener}. No row of {@code keptKeys} is deleted.
+   * schemaName}. No row of {@code keptKeys} is deleted.
    */
-  public void addDifference(
-      Table table, String schemaName, Set<RowKey> keptKeys, CommitListener listener) {
+  public void addDifference(Table table, String schemaName, Set<RowKey> keptKeys) {
     QueuedTable queued = getQueuedTable(table);
     queued.changes().addDifference(schemaName + "." + quoteIdentifier(table.getName()));
-    try (SqlTableWriter oldRows = new SqlTableWriter(database, table)) {
+    if (!keptKeys.isEmpty()) {
       queued
           .changes()
           .retainChanges(
-              (shape, values) -> {
-                RowOperation operation = createOperation(table, shape, values);
-                if (shape.equals("D") && keptKeys.contains(operation.key())) {
-                  return false;
-                }
-                listener.onRowDifference(table, operation, oldRows);
-                return true;
-              });
+              (shape, values) ->
+                  !shape.equals("D")
+                      || !keptKeys.contains(
+                          RowKey.of(
+                              table,
+                              IntStream.range(0, table.getKeyColumns().size())
+                                  .mapToObj(values)
+                                  .toList())));
     }
   }
 
@@ -154,25 +138,6 @@ public final class LocalTriggerListener implements CommitListener {
 
   private static long getClock(@Nullable Timestamp time) {
     return time == null ? 0 : time.clock();
-  }
-
-  private RowOperation createOperation(Table table, String shape, IntFunction<Value> values) {
-    RowKey key =
-        RowKey.of(
-            table, IntStream.range(0, table.getKeyColumns().size()).mapToObj(values).toList());
-    if (shape.equals("D")) {
-      return RowOperation.ofDelete(key);
-    }
-    List<Cell> cells = new ArrayList<>();
-    for (Column column : table.getCellColumns()) {
-      int index = getQueuedTable(table).getIndex(column.id());
-      if (shape.equals("I") || shape.charAt(index + 1) == '1') {
-        cells.add(new Cell(column.id(), Timestamp.ZERO, values.apply(index)));
-      }
-    }
-    return shape.equals("I")
-        ? RowOperation.ofUpsert(key, cells)
-        : RowOperation.ofUpdate(key, cells);
   }
 
   private QueuedTable getQueuedTable(Table table) {

@@ -59,8 +59,7 @@ final class PartitionRemoval {
     queue = new RowChangeQueue(database, schema, monitor);
   }
 
-  /** Returns those of {@code liveTables} from which it has deleted rows. */
-  List<Table> removeRows(List<Table> liveTables) {
+  void removeRows(List<Table> liveTables) {
     List<Table> tables =
         liveTables.stream()
             .filter(table -> schema.isObserved(table.getName()))
@@ -107,7 +106,6 @@ final class PartitionRemoval {
     }
     outputs.forEach(output -> database.executeScript("DROP TABLE " + getCopyName(output.name())));
     triggers.forEach(trigger -> listTrigger(trigger, keptOutputs, archiveNamesByOutput));
-    return tables;
   }
 
   private Set<String> findOutputNames(SchemaObject trigger) {

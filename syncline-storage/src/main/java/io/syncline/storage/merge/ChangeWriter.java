@@ -10,7 +10,6 @@ import io.syncline.core.util.Text;
 import io.syncline.storage.component.MergeObserver;
 import io.syncline.storage.component.MergeScope;
 import io.syncline.storage.localtrigger.LocalTriggerListener;
-import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.ForwardingTableWriter;
 import io.syncline.storage.row.GeneratedValues;
 import io.syncline.storage.row.RowClocks;
@@ -38,7 +37,7 @@ public final class ChangeWriter implements AutoCloseable {
   private final SqlMergeOutput output;
   private final Set<Integer> queuedTableIds = new HashSet<>();
   private @Nullable LocalTriggerListener triggerListener;
-  private CommitListener listener = new MergeResult();
+
   private boolean areUnsealedRowsCurrent;
 
   private @Nullable TableMerger merger;
@@ -69,11 +68,6 @@ public final class ChangeWriter implements AutoCloseable {
     source = MergeScope.Source.SNAPSHOT;
   }
 
-  /** Call before the first write. */
-  public void setListener(CommitListener listener) {
-    this.listener = listener;
-  }
-
   /** Call before the first {@link #writeReceivedRows}. */
   public void prepareMerge() {
     List<ValidationError> drift = stores.schema.findDrift();
@@ -85,9 +79,9 @@ public final class ChangeWriter implements AutoCloseable {
   }
 
   /** Runs only {@link #prepareMerge}. */
-  public static void prepareMerge(MergeStores stores, CommitListener listener) {
+  public static void prepareMerge(MergeStores stores) {
     try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
-      writer.setListener(listener);
+
       writer.prepareMerge();
     }
   }
@@ -125,7 +119,7 @@ public final class ChangeWriter implements AutoCloseable {
       Table table, RowKey key, @Nullable RowOperation operation, @Nullable RowState clock) {
     if (operation != null) {
       try (TableWriter writer = createTableWriter(table)) {
-        listener.onRowDifference(table, operation, writer);
+
         getObserver().observeRepairedRow(table, key, output);
         if (!writer.writeRow(RowState.ofUpdate(key, operation.cells()), operation)) {
           throw new ApplyException(
@@ -220,7 +214,6 @@ public final class ChangeWriter implements AutoCloseable {
                   ? rowClocks.openCursor(table, stores.database)
                   : rowClocks.openCursor(table),
               createTableWriter(table),
-              listener,
               output,
               getObserver());
     }

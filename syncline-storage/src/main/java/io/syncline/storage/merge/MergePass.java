@@ -11,7 +11,6 @@ import io.syncline.pages.StreamTransaction;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.component.ComponentTable;
 import io.syncline.storage.registry.ReplicaComponents;
-import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.InternalRowSinks;
 import io.syncline.storage.row.SqlChangeRecorder;
 import io.syncline.storage.row.StreamedClocks;
@@ -110,7 +109,7 @@ final class MergePass {
    * @throws PageWriteAbortedException if nothing was committed, and the SQL writer may succeed
    * @throws MissingRowException if nothing was committed, because most edits await missing rows
    */
-  List<Batch> mergeBatches(PageWriter pageWriter, long maxFrameCount, MergeResult result) {
+  List<Batch> mergeBatches(PageWriter pageWriter, long maxFrameCount) {
     changes.retainBatches(batches);
     List<Integer> tableIds = changes.listTableIds();
     tableIds.forEach(committer::prepareTable);
@@ -123,7 +122,7 @@ final class MergePass {
       phases.runPhase(() -> mergeTables(tableIds, transaction));
       committer.closeReaders();
       bookkeepingRows = recordBookkeeping();
-      commitPages(transaction, result);
+      commitPages(transaction);
     }
     return batches;
   }
@@ -240,11 +239,11 @@ final class MergePass {
   }
 
   /** Exempts duplicates from their unique indexes, also those that saves create meanwhile. */
-  private void commitPages(StreamTransaction transaction, MergeResult result) {
+  private void commitPages(StreamTransaction transaction) {
     long maxClock = batches.stream().mapToLong(batch -> batch.header().maxClock()).max().orElse(0);
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        committer.commitPages(transaction, () -> rebaseRows(maxClock, transaction), result);
+        committer.commitPages(transaction, () -> rebaseRows(maxClock, transaction));
         return;
       } catch (DuplicateKeysException e) {
         if (attemptCount == MAX_COMMIT_ATTEMPT_COUNT) {
@@ -300,7 +299,7 @@ final class MergePass {
     private final Table table;
     private final Round round;
     private final PassOutput output;
-    private final CommitListener listener;
+
     private final boolean checksRows;
 
     /** Null for a dropped table. */
@@ -311,7 +310,7 @@ final class MergePass {
       this.round = round;
       cursor = changes.openCursor(table);
       output = openOutput(table.getId(), transaction);
-      listener = committer.getListener(table);
+
       checksRows = round != Round.REBASE && selection.checksRows();
       boolean isFirst = round == Round.FIRST;
       merger =
@@ -328,7 +327,6 @@ final class MergePass {
                           isFirst ? changes.countRows(table.getId()) : 0),
                   new StreamedTableWriter(
                       table, transaction, !isFirst, key -> addStaleKey(table.getId(), key)),
-                  listener,
                   output,
                   committer.observer);
     }
@@ -339,7 +337,6 @@ final class MergePass {
       output.startRow(key);
       if (round != Round.FIRST) {
         output.retractRow();
-        listener.onRowRetraction(table, key);
       }
       if (!row.droppedRows().isEmpty()) {
         committer.observer.observeDroppedValues(table, row.droppedRows(), output);

@@ -141,7 +141,7 @@ public final class MergeTransaction {
 
   private void writeRows(List<Batch> batches, boolean checksRows) {
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
-      writer.setListener(result);
+
       writer.prepareMerge();
       writer.writeReceivedBatches(batches, checksRows);
       writer.flushWrites();

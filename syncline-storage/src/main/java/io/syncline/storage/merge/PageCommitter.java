@@ -15,7 +15,6 @@ import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.capture.DuplicateTracker;
 import io.syncline.storage.component.MergeObserver;
 import io.syncline.storage.component.MergeScope;
-import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.InternalTable;
 import io.syncline.storage.row.SqlChangeRecorder;
 import io.syncline.storage.row.UnsealedRows;
@@ -26,7 +25,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +39,6 @@ final class PageCommitter implements AutoCloseable {
   final MergeObserver observer;
   final Map<String, InternalTable> internalTables;
 
-  private final Map<Integer, MergeResult> resultsByTableId = new ConcurrentSkipListMap<>();
   private final Queue<Database> idleReaders = new ConcurrentLinkedQueue<>();
   private MergeConnection.ChangeToken changeToken;
   private boolean hasAcceptedCommits;
@@ -217,11 +214,6 @@ final class PageCommitter implements AutoCloseable {
     idleReaders.clear();
   }
 
-  /** One thread at a time resolves the rows of a table. */
-  CommitListener getListener(Table table) {
-    return resultsByTableId.computeIfAbsent(table.getId(), tableId -> new MergeResult());
-  }
-
   /** Omits the commit point, which {@link #writeCommitRows} writes. */
   SqlChangeRecorder openRecorder() {
     return new SqlChangeRecorder(
@@ -241,7 +233,7 @@ final class PageCommitter implements AutoCloseable {
    * Commits, and returns the number of frames. {@code rebase} runs in a snapshot of the merge
    * connection that equals the page writer's.
    */
-  int commitPages(PageTransaction transaction, Runnable rebase, MergeResult result) {
+  int commitPages(PageTransaction transaction, Runnable rebase) {
     WalInspector inspector = stores.scheduler.getWalManager().getInspector();
     PageCommit commit =
         transaction.commit(
@@ -254,7 +246,7 @@ final class PageCommitter implements AutoCloseable {
                   });
             });
     inspector.trustFrames(precedingFrameCount + commit.frameCount());
-    resultsByTableId.values().forEach(result::addResult);
+
     return commit.frameCount();
   }
 

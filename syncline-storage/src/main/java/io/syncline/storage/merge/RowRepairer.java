@@ -16,7 +16,6 @@ import io.syncline.storage.integrity.DisputedValueStore;
 import io.syncline.storage.integrity.ExcludedRowHashes;
 import io.syncline.storage.integrity.RowRepair;
 import io.syncline.storage.integrity.RowVersion;
-import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.RowOperation;
 import io.syncline.storage.row.RowValues;
 import io.syncline.storage.schema.VersionDependentIndexes;
@@ -64,7 +63,7 @@ public final class RowRepairer {
         () -> {
           Catalog catalog = stores.schema.getCatalog();
           MergeResult result = new MergeResult();
-          ChangeWriter.prepareMerge(stores, result);
+          ChangeWriter.prepareMerge(stores);
           stores.unsealedRows.updateIndex(catalog);
           work.accept(catalog, result);
           return result;
@@ -190,7 +189,7 @@ public final class RowRepairer {
       }
       case RESTORE -> {
         RowVersion restored = Objects.requireNonNull(repair.other());
-        replaceRow(compared, restored, result);
+        replaceRow(compared, restored);
         heldValues.updateListing(restored, /* isLoadPossible= */ false, nowMillis);
         differences.addSuspect(repair, nowMillis);
       }
@@ -294,7 +293,7 @@ public final class RowRepairer {
   }
 
   private void storeVersion(RowVersion compared, RowVersion replacement, MergeResult result) {
-    replaceRow(compared, replacement, result);
+    replaceRow(compared, replacement);
     DisputedValueStore heldValues = new DisputedValueStore(database);
     heldValues.releaseTransformedValues(compared, replacement);
     heldValues.updateListing(
@@ -303,7 +302,7 @@ public final class RowRepairer {
     result.addAppliedEdits(1);
   }
 
-  void replaceRow(RowVersion compared, RowVersion replacement, CommitListener listener) {
+  void replaceRow(RowVersion compared, RowVersion replacement) {
     RowKey key = compared.key();
     List<Cell> cells = listChangedCells(replacement, compared);
     RowOperation operation =
@@ -314,7 +313,7 @@ public final class RowRepairer {
                 : RowOperation.ofUpdate(key, cells);
     boolean hasSameValues = Objects.equals(compared.values(), replacement.values());
     try (ChangeWriter writer = new ChangeWriter(stores, stores.schema.getCatalog())) {
-      writer.setListener(listener);
+
       writer.writeRepairedRow(
           compared.table(), key, hasSameValues ? null : operation, replacement.clock());
       writer.flushWrites();
@@ -322,7 +321,7 @@ public final class RowRepairer {
   }
 
   private void editRow(RowVersion row, RowVersion edited, MergeResult result) {
-    replaceRow(row, edited, result);
+    replaceRow(row, edited);
     recordEdit(edited, row);
 
     result.addAppliedEdits(1);

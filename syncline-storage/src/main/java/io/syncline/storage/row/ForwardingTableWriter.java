@@ -8,13 +8,13 @@ import io.syncline.pages.sqlite.Database;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Passes each operation to a {@link CommitListener} that writes it later in the transaction. */
+/** Passes each operation to a {@link RowChangeSink} that writes it later in the transaction. */
 public final class ForwardingTableWriter implements TableWriter {
   private final Table table;
   private final TableRows rows;
-  private final CommitListener target;
+  private final RowChangeSink target;
 
-  public ForwardingTableWriter(Database database, Table table, CommitListener target) {
+  public ForwardingTableWriter(Database database, Table table, RowChangeSink target) {
     this.table = table;
     this.target = target;
     rows = new TableRows(database, table);

@@ -1,6 +1,5 @@
 package io.syncline.storage.row;
 
-import java.io.Reader;
 import io.syncline.core.row.RowKey;
 import io.syncline.core.row.RowState;
 import io.syncline.core.schema.Table;

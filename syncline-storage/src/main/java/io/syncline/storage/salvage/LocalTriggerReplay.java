@@ -11,8 +11,8 @@ import io.syncline.storage.localtrigger.LocalTriggerListener;
 import io.syncline.storage.localtrigger.LocalTriggerSchema;
 import io.syncline.storage.localtrigger.TriggerMonitor;
 import io.syncline.storage.localtrigger.TriggerRetry;
-import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.GarbageCollectionHorizon;
+import io.syncline.storage.row.RowChangeSink;
 import io.syncline.storage.row.RowClocks;
 import io.syncline.storage.row.RowOperation;
 import io.syncline.storage.row.SqlTableWriter;
@@ -83,7 +83,7 @@ final class LocalTriggerReplay {
     triggers.forEach(trigger -> trigger.replaceDefinition(database));
   }
 
-  private void compareRows(Table table, CommitListener listener) {
+  private void compareRows(Table table, RowChangeSink listener) {
     try (SqlTableWriter rows = new SqlTableWriter(database, table);
         TableRows newRows = new TableRows(successor, table)) {
       forEachKey(

@@ -38,10 +38,11 @@ final class RepairWriter {
       return CompletableFuture.completedFuture(null);
     }
     int rowCount = Math.min(MAX_TRANSACTION_ROW_COUNT, repairs.size());
+    List<RowRepair> part = repairs.subList(0, rowCount);
     return services
         .getReplica()
-        .submit(replica -> writeRows(replica, repairs.subList(0, rowCount)))
-        .thenAccept(this::reportResult)
+        .submit(replica -> writeRows(replica, part))
+        .thenAccept(result -> reportResult(result, part))
         .thenCompose(unused -> applyRepairs(repairs.subList(rowCount, repairs.size())));
   }
 
@@ -73,13 +74,17 @@ final class RepairWriter {
     return result;
   }
 
-  private void reportResult(MergeResult result) {
+  private void reportResult(MergeResult result, List<RowRepair> repairs) {
     if (result.hasProgress()) {
       repairedRowCount += result.getAppliedEditCount();
       LOGGER.info(
           "repaired rows that differed from other sites: rowCount={}, tables={}",
           result.getAppliedEditCount(),
-          result.getChangedTables());
+          repairs.stream()
+              .map(repair -> repair.compared().table().getName())
+              .distinct()
+              .sorted()
+              .toList());
       listener.accept(result);
       services.getApplier().requestStep();
     }

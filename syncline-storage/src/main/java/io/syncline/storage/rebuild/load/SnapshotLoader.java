@@ -202,7 +202,7 @@ public final class SnapshotLoader {
       join.examineConflicts(stores.database, catalog.getLiveTables());
       join.replaceTables(
           removalCheck,
-          () -> copier.replaceTables(catalog, snapshot, stores.createTriggerListener(), result));
+          () -> copier.replaceTables(catalog, snapshot, stores.createTriggerListener()));
       return Optional.of(result);
     }
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {

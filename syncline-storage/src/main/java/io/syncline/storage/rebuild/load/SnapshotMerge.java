@@ -146,7 +146,7 @@ final class SnapshotMerge {
     ReplicaComponents.recordReset(stores.site, copiedTables, ResetCause.SNAPSHOT);
     try (ChangeWriter writer = new ChangeWriter(stores, catalog)) {
       writer.enableSnapshotMode();
-      writer.setListener(result);
+
       Set<Integer> missingSiteIds = stores.applied.findSitesMissingFrom(snapshot);
       // Conflicts were examined in the other direction. This one would list writes that the site
       // has replaced.
@@ -154,7 +154,7 @@ final class SnapshotMerge {
           .runWithoutListing(
               () -> {
                 for (Table table : copiedTables) {
-                  result.onTableReset(table);
+
                   restoreSealedRows(table, missingSiteIds, writer);
                 }
               });

@@ -57,9 +57,7 @@ sealed interface StagedContents {
     public MergeResult buildState(
         StagedReplica staged, SnapshotMerge join, List<Table> copiedTables) {
       join.replaceTables(removalCheck, () -> staged.omitCollectedClocks(copiedTables));
-      MergeResult result = new MergeResult();
-      copiedTables.forEach(table -> result.addReplacedTable(table.getName()));
-      return result;
+      return new MergeResult();
     }
   }
 

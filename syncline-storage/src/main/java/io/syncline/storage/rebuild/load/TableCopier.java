@@ -12,7 +12,6 @@ import io.syncline.storage.batch.AppliedBatches;
 import io.syncline.storage.batch.SealedBatches;
 import io.syncline.storage.localtrigger.LocalTriggerListener;
 import io.syncline.storage.localtrigger.LocalTriggerSchema;
-import io.syncline.storage.row.CommitListener;
 import io.syncline.storage.row.GarbageCollectionHorizon;
 import io.syncline.storage.row.RowClockStore;
 import io.syncline.storage.row.RowClocks;
@@ -101,15 +100,9 @@ final class TableCopier implements AutoCloseable {
     }
   }
 
-  /**
-   * Makes every table and its row clocks equal to the snapshot's, and adds the changes to {@code
-   * result}.
-   */
-  void replaceTables(
-      Catalog catalog, Database snapshot, LocalTriggerListener triggers, CommitListener listener) {
-    triggers
-        .removeOtherPartitions(catalog, new PartitionStore(snapshot).getSubscription())
-        .forEach(listener::onTableReset);
+  /** Makes every table and its row clocks equal to the snapshot's. */
+  void replaceTables(Catalog catalog, Database snapshot, LocalTriggerListener triggers) {
+    triggers.removeOtherPartitions(catalog, new PartitionStore(snapshot).getSubscription());
     Map<Boolean, List<Table>> tablesByCopying =
         catalog.getTables().stream()
             .collect(
@@ -118,13 +111,13 @@ final class TableCopier implements AutoCloseable {
     List<Table> copiedTables = tablesByCopying.getOrDefault(true, List.of());
     List<Table> comparedTables = tablesByCopying.getOrDefault(false, List.of());
     copyTables(copiedTables, snapshot);
-    copiedTables.forEach(listener::onTableReset);
+
     comparedTables.stream()
         .filter(table -> !table.isDropped())
         .forEach(
             table ->
                 triggers.addDifference(
-                    table, "snapshot", findReinsertedKeys(table, catalog, snapshot), listener));
+                    table, "snapshot", findReinsertedKeys(table, catalog, snapshot)));
     triggers.applyChanges();
     new RowClockStore(database).copyClocks(comparedTables, snapshot);
   }
