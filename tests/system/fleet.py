@@ -26,6 +26,7 @@ ISOLATED_EXIT_CODE = 5
 BARRIER_TIMEOUT_S = 180
 COMMAND_TIMEOUT_S = 900
 LINK_TIMEOUT_S = 60
+LOG_TAIL_LINE_COUNT = 6
 QUICK_JVM_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=5 -XX:ActiveProcessorCount=4"
 PORT_RESERVATIONS: list[socket.socket] = []
 UNMET_PROMISES: list[str] = []
@@ -174,6 +175,7 @@ class Fleet:
             is_isolated = (command, expected_code, result.returncode) == ("sync", 0, ISOLATED_EXIT_CODE)
             if not is_isolated or len(self.addresses) == 1 or time.monotonic() > deadline:
                 break
+            print(f"repeating the sync of {site=} with an isolated depot: {result.stdout.strip()}", file=sys.stderr)
         if expected_code is not None and result.returncode != expected_code:
             raise SetupError(f"{command} {site}: exit {result.returncode}: {' '.join(result.stderr.split())[-400:]}")
         self.run_default_barrier()
@@ -341,6 +343,13 @@ def get_previous_launcher(release: str = "0.1.0") -> Path:
     return launcher
 
 
+def print_log_tails(root: Path) -> None:
+    """A failure that does not repeat leaves only the script's output."""
+    for path in sorted(root.glob("*.log")):
+        for line in path.read_text(errors="replace").splitlines()[-LOG_TAIL_LINE_COUNT:]:
+            print(f"{path.name}: {line[:300]}", file=sys.stderr)
+
+
 def is_timed_script() -> bool:
     lines = (Path(__file__).parent / "timed-scripts.txt").read_text().splitlines()
     name = "/".join(Path(sys.argv[0]).resolve().parts[-2:])
@@ -363,12 +372,14 @@ def run_scenario(scenario: Callable[[Fleet, bool], None]) -> None:
             sys.exit(1)
         print("HOLDS")
     except PromiseViolation as violation:
+        print_log_tails(root)
         print("BROKEN:", " ".join(str(violation).split()))
         sys.exit(1)
     except MissingPrerequisite as error:
         print("SKIPPED:", error)
         sys.exit(2)
     except Exception as error:
+        print_log_tails(root)
         traceback.print_exc()
         print("SETUP ERROR:", " ".join(str(error).split()))
         sys.exit(2)

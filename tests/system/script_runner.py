@@ -93,7 +93,7 @@ class ScriptRunner:
             f"{verdict:16} {name} ({time.monotonic() - start_time:.0f} s, {cpu_time_s:.0f} CPU s) {last_line[:300]}\n"
         )
         if self.is_failure(verdict):
-            report += "".join(f"    {line}\n" for line in (result.stderr[-2000:] + result.stdout[-2000:]).splitlines())
+            report += "".join(f"    {line}\n" for line in (result.stderr[-6000:] + result.stdout[-2000:]).splitlines())
         print(report, end="", file=self.output, flush=True)
 
     def is_failure(self, verdict: str) -> bool:
