@@ -519,7 +519,7 @@ public final class Replica implements AutoCloseable {
   public MergeResult mergeBatches(
       List<Batch> batches, MergeStart start, Map<Long, Long> streamOffsets) {
     return runMerge(
-        () -> getMerger().mergeBatches(batches, start, streamOffsets, PhaseRunner.DIRECT));
+        batches, () -> getMerger().mergeBatches(batches, start, streamOffsets, PhaseRunner.DIRECT));
   }
 
   /**
@@ -536,7 +536,8 @@ public final class Replica implements AutoCloseable {
     PhaseRunner phases = createPhaseRunner(interleaver);
     merger = null; // Its connection belongs to the pass, so other tasks open another.
     try {
-      return runMerge(() -> passMerger.mergeBatches(batches, start, streamOffsets, phases));
+      return runMerge(
+          batches, () -> passMerger.mergeBatches(batches, start, streamOffsets, phases));
     } finally {
       try (Merger unused = merger) {
         merger = passMerger;
@@ -554,12 +555,12 @@ public final class Replica implements AutoCloseable {
    * holds none of the others, so the caller must pass them all to {@link #mergeBatches} later.
    */
   public MergeResult mergeEarly(List<Batch> batches, MergeStart start) {
-    return runMerge(() -> getMerger().mergeEarly(batches, start));
+    return runMerge(batches, () -> getMerger().mergeEarly(batches, start));
   }
 
-  private MergeResult runMerge(Supplier<MergeResult> merge) {
+  private MergeResult runMerge(List<Batch> batches, Supplier<MergeResult> merge) {
     MergeResult result = changeReporter.callAndReport(merge);
-    resolveConcurrentDeletes();
+    resolveConcurrentDeletes(batches);
     deleteExpiredRows();
     indexMonitor.deferScan();
     forwardRekeyedEdits(result);
@@ -576,8 +577,8 @@ public final class Replica implements AutoCloseable {
     ReplicaComponents.ALL.forEach(component -> component.deleteExpiredRows(database));
   }
 
-  private void resolveConcurrentDeletes() {
-    new ConcurrentDeletes(database, siteId)
+  private void resolveConcurrentDeletes(List<Batch> mergedBatches) {
+    new ConcurrentDeletes(database, siteId, mergedBatches)
         .resolveCandidates(schema::getCatalog, outbox, clock.getEpochMillis());
   }
 
@@ -593,7 +594,7 @@ public final class Replica implements AutoCloseable {
             ? new MergeResult()
             : changeReporter.callAndReport(() -> getMerger().replayBatches());
     if (result.hasProgress()) {
-      resolveConcurrentDeletes();
+      resolveConcurrentDeletes(List.of());
       deleteExpiredRows();
     }
     indexMonitor.scanIfDue();

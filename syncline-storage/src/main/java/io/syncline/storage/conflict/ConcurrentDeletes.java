@@ -20,11 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +56,7 @@ public final class ConcurrentDeletes {
 
   private final Database database;
   private final int siteId;
+  private final MergedInserts mergedInserts;
 
   private record Candidate(int tableId, RowKey key, long clock, Timestamp otherTime, long value) {}
 
@@ -61,15 +65,22 @@ public final class ConcurrentDeletes {
    *
    * @param ownClocks this site's DELETEs without a known INSERT
    * @param otherClocks the other site's DELETEs without a known INSERT
+   * @param dueCandidates those for which the other site's INSERT must be searched
    */
   private record Group(
       List<Candidate> candidates,
       long otherClock,
       NavigableSet<Long> ownClocks,
       NavigableSet<Long> otherClocks,
-      boolean isSearchDue) {}
+      List<Candidate> dueCandidates) {}
 
   public ConcurrentDeletes(Database database, int siteId) {
+    this(database, siteId, List.of());
+  }
+
+  /** The {@code mergedBatches} of the preceding merge can save scans of all row clocks. */
+  public ConcurrentDeletes(Database database, int siteId, List<Batch> mergedBatches) {
+    mergedInserts = new MergedInserts(mergedBatches);
     this.database = database;
     this.siteId = siteId;
   }
@@ -148,7 +159,8 @@ public final class ConcurrentDeletes {
             groups.put(otherSiteId, createGroup(table, otherSiteId, candidates)));
     Set<Integer> authorIds =
         groups.keySet().stream()
-            .filter(authorId -> Objects.requireNonNull(groups.get(authorId)).isSearchDue)
+            .filter(
+                authorId -> !Objects.requireNonNull(groups.get(authorId)).dueCandidates.isEmpty())
             .collect(Collectors.toSet());
     Consumer<RowState> visitor =
         row -> {
@@ -159,8 +171,17 @@ public final class ConcurrentDeletes {
           }
         };
     RowClocks clocks = new RowClocks(database);
-    if (authorIds.size() <= MAX_AUTHOR_SCAN_COUNT) {
-      authorIds.forEach(authorId -> clocks.forEachClockOfAuthor(table, authorId, visitor));
+    List<Integer> scannedIds = new ArrayList<>();
+    for (int authorId : authorIds) {
+      RowClocks.Cursor cursor = clocks.openCursor(table);
+      findInsertedKeys(table, authorId, Objects.requireNonNull(groups.get(authorId)))
+          .ifPresentOrElse(
+              keys ->
+                  keys.forEach(key -> Stream.ofNullable(cursor.findClock(key)).forEach(visitor)),
+              () -> scannedIds.add(authorId));
+    }
+    if (scannedIds.size() <= MAX_AUTHOR_SCAN_COUNT) {
+      scannedIds.forEach(authorId -> clocks.forEachClockOfAuthor(table, authorId, visitor));
     } else {
       clocks.forEachClock(
           table,
@@ -173,6 +194,19 @@ public final class ConcurrentDeletes {
     return groups.values();
   }
 
+  /** Covers the period from each due DELETE, or its last search, until a minute after it. */
+  private Optional<SortedSet<RowKey>> findInsertedKeys(Table table, int authorId, Group group) {
+    long afterClock = Long.MAX_VALUE;
+    long lastClock = 0;
+    for (Candidate candidate : group.dueCandidates) {
+      long deleteClock = candidate.otherTime.clock();
+      afterClock = Math.min(afterClock, Math.max(deleteClock, candidate.value >>> FLAG_BITS));
+      lastClock = Math.max(lastClock, deleteClock + MAX_INSERT_DELAY_CLOCKS);
+    }
+    return mergedInserts.findKeys(
+        table.getId(), authorId, afterClock, Math.min(lastClock, group.otherClock));
+  }
+
   private Group createGroup(Table table, int otherSiteId, List<Candidate> candidates) {
     long otherClock = new AppliedBatches(database).getMaxClock(otherSiteId);
     NavigableSet<Long> ownClocks = new TreeSet<>();
@@ -181,16 +215,18 @@ public final class ConcurrentDeletes {
         .forEach(candidate -> ownClocks.add(candidate.clock));
     removeOwnReplacements(table, ownClocks);
     NavigableSet<Long> otherClocks = new TreeSet<>();
-    boolean isSearchDue = false;
+    List<Candidate> dueCandidates = new ArrayList<>();
     for (Candidate candidate : candidates) {
       if ((candidate.value & HAS_OTHER_INSERT) == 0) {
         otherClocks.add(candidate.otherTime.clock());
-        isSearchDue |=
-            !ownClocks.contains(candidate.clock) && candidate.value >>> FLAG_BITS != otherClock;
+        if (!ownClocks.contains(candidate.clock)
+            && candidate.value >>> FLAG_BITS != otherClock
+            && !table.isDropped()) {
+          dueCandidates.add(candidate);
+        }
       }
     }
-    return new Group(
-        candidates, otherClock, ownClocks, otherClocks, isSearchDue && !table.isDropped());
+    return new Group(candidates, otherClock, ownClocks, otherClocks, dueCandidates);
   }
 
   /** This site has sealed all its edits up to {@code sealedClock}. */
