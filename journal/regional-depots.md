@@ -64,6 +64,46 @@ That comparison found one accidental change, a subscription read from a view of 
 Seed 90 destroyed a depot after one region's part of its own transaction had spread and the other's had not. No design that sends partitions to different neighbors prevents that, and `skip` is the documented remedy.
 So in regional fleets the drain runs `skip` for an author with an edit that no surviving site has, and P6 then excuses exactly those edits.
 
+Each planted bug, one for each invariant, was caught by one of seeds 1 to 4. Of seeds 1 to 136, four failed and led to the changes above. Seeds 200 to 299 then passed at their first run.
+
+## Measurements
+
+One run each, on a machine with a load above 100, so only CPU time and bytes mean anything.
+
+| 960,000 edits in 120 regions, three rounds | Full copy | Depot of one region |
+|---|---|---|
+| CPU seconds in about 21 s, idle time included | 10.4–13.2 | 1.6–2.6 |
+| MB received | 15.6–18.6 | 0.13–0.16 |
+| MB written | 1,110–1,375 | 4.5–4.9 |
+| MB of `data.db`; of the log | 547; 42 | 4.5; 0.07 |
+
+Each restart closes a stream in every partition that the depot had written. A partition got a checkpoint after 32 closed streams of its own, so with many partitions every commit visited them all.
+Now 256 in all partitions together suffice. With 1,000 partitions, in CPU seconds of headquarters and of a full copy:
+
+| | Before a restart | After nine, 32 in a partition | After nine, 256 in all |
+|---|---|---|---|
+| Idle for 5 s | 0.4; 0.4 | 1.1; 0.9 | 0.6; 0.4 |
+| 50 saves in one region, ten a second | 2.6; 1.9 | 5.9; 4.4 | 4.3; 1.9 |
+| 100 saves in different regions, ten a second | | 13.2; 10.1 | 9.0; 4.0 |
+
+Headquarters, which has just started in these runs, still uses 0.7 to 0.85 cores. That is not profiled, and 2,000 partitions are not measured.
+
 ## What remains
 
-- The pages for users: partitions, the runbook, the command line, the guarantees and the changelog. Then remove the switch.
+Before the switch is removed:
+
+1. A recorded load with regional depots and network partitions. `regional_depot_outages.py` only kills eight depots, and checks whole transactions and convergence.
+2. Without another full copy, headquarters gets no automatic help from regional depots. A corrupt `data.db` needs `recover` with a snapshot of each partition, or `restore`.
+   It asks no depot for lost row clocks or lost writes, and `repair` has no reference. A reference combined from the holders' snapshots would serve all of these.
+3. `recover` of a regional snapshot into a running headquarters can show a part of a transaction, as a subscribed laptop's snapshot can. It should use the staged copy.
+4. The staged catch-up waits for every unrevoked depot and starts again after a restart. Whether `migrate` waits or refuses meanwhile is not tested.
+5. A laptop that syncs only with a depot without its former partition keeps its own batches of that partition. Changing its subscription there discards its copies of other authors' batches of it.
+6. The simulator's migrations have no late edits, so no seed lets a confirmation overtake its correction.
+7. The pages for users: partitions, the runbook, the command line with `--allow-headquarters-only`, the guarantees and the changelog. The admin page's table of holders has not been viewed in a browser.
+
+For ten times the fleet:
+
+- `migrate` copies the whole file, and lists every author's clocks within its 1 MiB.
+- A partitioned table needs the column in its primary key.
+- `bench storm` has no regions, and headquarters with 1,000 links is not measured.
+- Every depot receives every site's status and control record, and a link that once carried site records does so until it closes. Both grow with the fleet.

@@ -9,7 +9,6 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.syncline.pages.StreamTransaction;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
@@ -17,6 +16,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.syncline.core.row.RowState;
 import io.syncline.pages.PageTransaction;
+import io.syncline.pages.StreamTransaction;
 import io.syncline.pages.sqlite.Database;
 import io.syncline.storage.component.ComponentTable;
 import io.syncline.storage.component.MergeObserver;

@@ -7,12 +7,10 @@ import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.sync.client.DeviceNode;
 import io.syncline.sync.client.SyncListener;
-import io.syncline.sync.control.FleetView;
 import io.syncline.sync.integrity.ComparisonResult;
 import io.syncline.sync.integrity.Resolution;
 import io.syncline.sync.runtime.Address;
 import io.syncline.sync.runtime.Futures;
-import io.syncline.sync.security.Role;
 import io.syncline.sync.site.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,11 +56,7 @@ final class CompareCommand extends SiteCommand {
         keptSide == null
             ? Resolution.AUTOMATIC
             : Resolution.valueOf("KEEP_" + keptSide.toUpperCase(Locale.ROOT));
-    FleetView view = site.getControlStore().getView();
-    if (depots.isEmpty()
-        && view.getHolders().hasRegionalDepot()
-        && site.getIdentity().role() == Role.HEADQUARTERS
-        && view.listCoveringDepots().size() == 1) {
+    if (depots.isEmpty() && isOnlyFullCopy(site)) {
       throw new SynclineException(
           "no other depot holds every partition; run 'syncline compare' on a depot of each partition, which compares it with headquarters");
     }

@@ -143,8 +143,8 @@ final class ExportCommand extends BaseCommand {
         if (!otherReplica.getSubscription().covers(replica.getSubscription())) {
           throw new SynclineException(
               Text.format(
-                  "%s holds only the partitions %s; pass a depot to --missing-from",
-                  otherDirectory, otherReplica.getSubscription()));
+                  "%s holds only the partitions %s; pass a depot with every partition of %s to --missing-from",
+                  otherDirectory, otherReplica.getSubscription(), directory));
         }
         copySignedRecords(other);
         mergeLog(replica);

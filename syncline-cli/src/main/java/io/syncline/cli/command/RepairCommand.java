@@ -112,6 +112,12 @@ final class RepairCommand extends SiteCommand {
     try {
       return repair.repairReplica(null);
     } catch (ReferenceNeededException e) {
+      if (isOnlyFullCopy(site)) {
+        throw new SynclineException(
+            "the repair needs a reference, and no other depot holds every partition; use --from-local-rows, or restore a backup into a new directory, which discards the uncaptured writes",
+            e);
+      }
+
       // A cached snapshot can lack the new rows that the repair of another site has just sent.
       Path snapshot = SnapshotCommand.downloadSnapshot(getContext(), site, /* isFresh= */ true);
       isSnapshotDownloaded = true;

@@ -3,6 +3,8 @@ package io.syncline.cli.command;
 import io.syncline.core.SynclineException;
 import io.syncline.core.util.Text;
 import io.syncline.pages.sqlite.StorageException;
+import io.syncline.sync.control.FleetView;
+import io.syncline.sync.security.Role;
 import io.syncline.sync.site.CorruptDatabase;
 import io.syncline.sync.site.Site;
 import java.nio.file.Path;
@@ -50,6 +52,14 @@ abstract class SiteCommand extends BaseCommand {
               "this depot knows only the %s of the shared tables and the partitions %s; headquarters has the others",
               subject, site.getSubscription()));
     }
+  }
+
+  /** Returns whether {@code site} is a headquarters whose other depots are all regional. */
+  static boolean isOnlyFullCopy(Site site) {
+    FleetView view = site.getControlStore().getView();
+    return view.getHolders().hasRegionalDepot()
+        && site.getIdentity().role() == Role.HEADQUARTERS
+        && view.listCoveringDepots().size() == 1;
   }
 
   /** Returns an {@code ExitCode}. */
