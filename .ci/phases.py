@@ -20,9 +20,8 @@ from script_runner import RELEASES_JOB, ScriptRunner, list_scripts
 LOG_DIRECTORY = ROOT / "build/ci"
 RELEASES = re.findall(r"\[([\d.]+)\]=", (ROOT / "tests/system/build-releases").read_text())
 SLOT_COUNT = get_default_slot_count()
-FORK_COUNT = max(1, SLOT_COUNT // 5)
 # Maven would skip the modules after one with a failed test, so it ignores failures and its log decides.
-MAVEN = f"mvn --batch-mode --no-transfer-progress -DforkCount={FORK_COUNT} -Dmaven.test.failure.ignore"
+MAVEN = "mvn --batch-mode --no-transfer-progress -Dmaven.test.failure.ignore"
 FULL_TIER = f"{MAVEN} test -Pfull -Dquick -Djunit.jupiter.execution.timeout.default=15m"
 # These tests fill the file system of their temporary directory, so they get a small one in a mount namespace.
 FULL_DISK_COMMAND = (
@@ -70,8 +69,10 @@ def create_phase(
     return Job(name, run_phase, slot_count, prerequisite)
 
 
-def create_maven_phase(name: str, command: str) -> Job:
-    return create_phase(name, command, max(1, FORK_COUNT // 2), sources=name)
+def create_maven_phase(name: str, command: str, slots_per_fork: int = 5) -> Job:
+    """It takes fewer slots than it has forks, because it starts them only after it has compiled the sources."""
+    fork_count = max(1, SLOT_COUNT // slots_per_fork)
+    return create_phase(name, f"{command} -DforkCount={fork_count}", max(1, fork_count // 3), sources=name)
 
 
 def create_phases() -> list[Job]:
@@ -88,14 +89,16 @@ def create_phases() -> list[Job]:
             for module in ("sim", "cli")
         ),
         create_maven_phase(
-            "full-tier-storage", f"{FULL_TIER} --threads 2 -pl '!syncline-sim,!syncline-cli,!syncline-distribution'"
+            "full-tier-storage",
+            f"{FULL_TIER} --threads 2 -pl '!syncline-sim,!syncline-cli,!syncline-distribution'",
+            slots_per_fork=3,
         ),
         create_phase("full-disk", FULL_DISK_COMMAND, sources="full-disk"),
         create_phase("examples", "examples/run-examples.sh"),
         create_phase("lint", "tests/system/lint"),
         create_phase("known-issues", "tests/system/known_issues.py --check"),
         create_phase("demo", "./syncline demo"),
-        create_phase(RELEASES_JOB, "tests/system/build-releases", len(RELEASES)),
+        create_phase(RELEASES_JOB, "tests/system/build-releases", 3),
         *(
             create_phase(
                 f"upgrade-{release}",
@@ -110,17 +113,17 @@ def create_phases() -> list[Job]:
             2,
             RELEASES_JOB,
         ),
-        create_phase("migration-sizes", f"{DIFFERENTIAL} --sizes medium,large --first-seed 13 --seed-count 4", 3),
+        create_phase("migration-sizes", f"{DIFFERENTIAL} --sizes medium,large --first-seed 13 --seed-count 4", 2),
         create_phase(
             "migration-features",
             f"{DIFFERENTIAL} --sizes medium --first-seed 6 --seed-count 6 --migration-count 3"
             " --several-files --features all --features-per-history 2",
-            3,
+            2,
         ),
         create_phase(
             "migration-corrections",
             f"{DIFFERENTIAL} --sizes small,large --seed-count 2 --migration-count 3 --features corrections restore",
-            3,
+            2,
         ),
     ]
 

@@ -41,3 +41,27 @@ JVM options of the scripts that `timed-scripts.txt` does not list, as CPU second
 | Four processors, without huge pages | 1.46 | |
 
 Verification stays, because the tests should load classes as the product does.
+
+## Measurement
+
+The aim of 15 minutes on 32 idle cores has not been measured, and is probably missed. The first run of the queue shared the machine with other work at a load of 110 to 200,
+got about ten cores when sampled, and was stopped after 40 minutes and 744 scripts. It preceded `CompileThresholdScaling`.
+
+| Jobs | Count | CPU seconds | Median CPU seconds |
+|---|---|---|---|
+| Scripts with the product's JVM options | 78 | 5,316 | 50.5 |
+| Other scripts, without their share of the warm JVM | 666 | 10,941 | 14 |
+
+All scripts therefore need about 24,000 CPU seconds, and the other phases perhaps 10,000 more. That is 18 minutes of 32 cores. The barrier adds up to one CPU second
+and 2 to 5 s of waiting to a script, in one run each of three scripts.
+
+The full tier of `syncline-storage-tests` was the longest phase: with five forks it had not ended, so it now gets one fork per three cores. Phases first reserved so many slots
+that only four scripts ran while Maven compiled. `durations.txt` has that run's times, so it is right only as an order.
+
+## What remains
+
+| Step | Estimated gain |
+|---|---|
+| The harness's `sync_all` in the warm JVM, or with one round fewer now that it has the barrier | Up to a third of the short scripts' CPU time |
+| Variants such as `computed_key_*` on one fleet | Their setup |
+| One compilation for the four Maven builds | A few hundred CPU seconds |

@@ -63,8 +63,14 @@ A restored headquarters can keep a correction due for ever, so that no longer co
 The seed fixes the delays, but not the schedule of the threads. A missing wait before a direct read fails every time; one before a command that takes longer to start than the delay can still pass.
 
 The danger of a default barrier is a script that passes because its trigger, a race, is gone. The 79 scripts with threads, background processes or
-explicit locks were listed, and those whose race involves a depot were read. Three opt out, `delay_migration_commit` suspends the barrier, and it never waits while the script has a transaction on a depot.
+explicit locks were listed, and those whose race involves a depot were read. Three opted out, `delay_migration_commit` suspends the barrier, and it never waits while the script has a transaction on a depot.
 The scripts of `timed-scripts.txt` run as before, without barrier or delays, so postponed merges can still break those.
 
 **Wrong guess.** That dozens of scripts would need an opt-out. Of 387 scripts with several depots, proxies, watchers or threads, one failed, at a load of 60 to 110:
 the correction of `transform_chain_overflows_stack.py` exceeded the barrier's first timeout of 40 s. All 25 expected failures among them still failed.
+
+Of 744 scripts in a later run at a load of 110 to 200, one failed: the sync of `snapshot_skips_missed_notice.py` read the log instead of a snapshot. **Its cause is unknown.**
+It held in 21 further runs, nine of them on two contended cores. The suspects are the harness's repetition of a `sync` whose depot was isolated, which discards the first result,
+and a snapshot that failed and fell back to the log. The script now reports both syncs, and every failed script prints the ends of its servers' logs.
+
+`headquarters_lists_correction_as_conflict.py` shows a bug that lasts until headquarters' next review, so it held under the barrier, which its mark `race` allowed. It opts out too.
