@@ -49,6 +49,7 @@ A hidden feed with acknowledgements would have added a commit to each merge, and
 `FeedMirror` is kept only from the feed, and compared with the tables at random steps. It found no missing key in 400 generated histories, 100 simulated seeds and 40 partitioned ones.
 The 100 seeds had 7,072 reads with upserts, 841 with a migration's reload, 253 with a snapshot's and 140 with an unknown cursor.
 A black-box script found that `DROP VIEW IF EXISTS` resolved to the attached, read-only file during salvage, which then failed.
+An independent test found two keys that differ only in invalid UTF-8, and printed equally. `FeedMirror` compares values before their JSON, so it could not see that.
 
 ## Measurements
 

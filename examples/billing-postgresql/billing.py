@@ -39,8 +39,17 @@ def join_names(names: list[str]) -> SQL:
     return SQL(", ").join(map(Identifier, names))
 
 
+def decode_value(value: Any) -> Any:
+    match value:
+        case {"hex": digits}:
+            return bytes.fromhex(digits)
+        case {"text_hex": digits}:  # PostgreSQL stores only valid UTF-8.
+            return bytes.fromhex(digits).decode(errors="backslashreplace")
+    return value
+
+
 def decode_values(row: dict[str, Any]) -> list[Any]:
-    return [bytes.fromhex(value["hex"]) if isinstance(value, dict) else value for value in row.values()]
+    return [decode_value(value) for value in row.values()]
 
 
 def drop_other_tables(database: psycopg.Connection, kept_names: list[str]) -> None:

@@ -116,7 +116,7 @@ final class FeedCommand {
           }
           Thread.sleep(follows ? POLL_MILLIS : 0);
         } while (follows && !output.checkError());
-        return output.checkError() ? ExitCode.FAILED : ExitCode.DONE;
+        return ExitCode.DONE; // CommandRunner reports an error of the output.
       }
     }
 

@@ -22,7 +22,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,15 +115,28 @@ public final class FeedLineWriter implements FeedConsumer, AutoCloseable {
     }
     generator.writeFieldName(TABLE);
     generator.writeString(table.getName());
-    writeValues(KEY, names.key, key);
+    writeValues(KEY, names.key, key.stream().map(FeedLineWriter::formatKeyValue).toList());
     return names;
+  }
+
+  /**
+   * Text that is not UTF-8 gets its bytes, because replacement characters would make keys equal.
+   */
+  private static Object formatKeyValue(Value value) {
+    if (!(value instanceof Value.TextValue text)) {
+      return value;
+    }
+    String decoded = text.toObject();
+    return decoded.indexOf('\uFFFD') < 0 || Value.ofText(decoded).equals(text)
+        ? decoded
+        : Map.of("text_hex", HexFormat.of().formatHex(text.getBytes()));
   }
 
   private static List<String> listNames(List<Column> columns) {
     return columns.stream().map(Column::name).toList();
   }
 
-  private void writeValues(SerializedString name, List<String> columnNames, List<Value> values)
+  private void writeValues(SerializedString name, List<String> columnNames, List<?> values)
       throws IOException {
     generator.writeFieldName(name);
     generator.writeStartObject();
