@@ -69,6 +69,7 @@ the profiler misses the calls into SQLite, two for each value. The escapes stay,
 
 - A migration that only adds or renames a column reloads its table. A line that describes the change would spare a large mirror that reload.
 - Each acknowledgement starts a process. A consumer could write cursors to the reader's input instead.
+- A running `feed read --follow` keeps a corrupt `data.db` from being replaced, and does not say so. It could close the file between reads.
 - `syncline_changes` lacks the unsealed edits, which have no position yet.
 - A write with the triggers disabled is invisible until a comparison or `repair` finds it.
 - A depot that was copied back by hand, without `restore`, is caught up until its content comparison notices the rollback. Its cursors are still safe.
