@@ -10,13 +10,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the blocks of several {@link RecordSorter}s: on the heap up to a limit, and beyond it in
- * one temporary file. An I/O error throws {@link PageWriteAbortedException}. Thread-safe.
+ * temporary files. An I/O error throws {@link PageWriteAbortedException}. Thread-safe.
  */
 public final class SortSpace implements AutoCloseable {
   private static final int MAX_BLOCK_SIZE = 16 << 10;
@@ -36,11 +41,27 @@ public final class SortSpace implements AutoCloseable {
   private final AtomicLong availableHeapSize;
   private final AtomicLong fileSize = new AtomicLong();
   private final List<List<Block>> values = new ArrayList<>();
-  private @Nullable FileChannel file;
+  private final Queue<SpillFile> files = new ConcurrentLinkedQueue<>();
+  private final Deque<SpillFile> idleFiles = new ConcurrentLinkedDeque<>();
 
-  /** Whole records, in {@code bytes} or else at {@code position} in the file. */
+  /** Whole records, in {@code bytes} or else at {@code position} in {@code file}. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record Block(byte[] keyPrefix, byte @Nullable [] bytes, int size, long position) {}
+  record Block(
+      byte[] keyPrefix,
+      byte @Nullable [] bytes,
+      int size,
+      @Nullable FileChannel file,
+      long position) {}
+
+  /** One thread at a time writes it, because the kernel serializes the writes to a file. */
+  private static final class SpillFile {
+    final FileChannel channel;
+    long size;
+
+    SpillFile(FileChannel channel) {
+      this.channel = channel;
+    }
+  }
 
   /** Keeps up to {@code maxHeapSize} bytes on the heap. Each open cursor adds up to a quarter. */
   public SortSpace(Path directory, long maxHeapSize) {
@@ -50,7 +71,7 @@ public final class SortSpace implements AutoCloseable {
     maxMergeSize = maxHeapSize / 4;
   }
 
-  /** Returns the number of bytes that were written to the file. */
+  /** Returns the number of bytes that were written to files. */
   public long getFileSize() {
     return fileSize.get();
   }
@@ -93,26 +114,31 @@ public final class SortSpace implements AutoCloseable {
 
   Block storeBlock(byte[] keyPrefix, byte[] source, int start, int size) {
     if (availableHeapSize.addAndGet(-size) >= 0) {
-      return new Block(keyPrefix, Arrays.copyOfRange(source, start, start + size), size, 0);
+      return new Block(keyPrefix, Arrays.copyOfRange(source, start, start + size), size, null, 0);
     }
     availableHeapSize.addAndGet(size);
-    long position = fileSize.getAndAdd(size);
+    fileSize.addAndGet(size);
     try {
-      for (int count = 0; count < size; ) {
-        count += getFile().write(wrapBytes(source, start + count, start + size), position + count);
+      SpillFile file = takeFile();
+      Block block = new Block(keyPrefix, null, size, file.channel, file.size);
+      for (int offset = start; offset < start + size; ) {
+        int count = file.channel.write(wrapBytes(source, offset, start + size), file.size);
+        offset += count;
+        file.size += count;
       }
+      idleFiles.push(file);
+      return block;
     } catch (IOException e) {
       throw createError(e);
     }
-    return new Block(keyPrefix, null, size, position);
   }
 
-  /** Reads a block of the file into {@code target}, from {@code start} on. */
+  /** Reads a block of a file into {@code target}, from {@code start} on. */
   void readBlock(Block block, byte[] target, int start) {
     try {
       for (int count = 0; count < block.size; ) {
         ByteBuffer buffer = wrapBytes(target, start + count, start + block.size);
-        if (getFile().read(buffer, block.position + count) < 0) {
+        if (Objects.requireNonNull(block.file).read(buffer, block.position + count) < 0) {
           throw new EOFException("position=" + block.position);
         }
         count = buffer.position() - start;
@@ -132,14 +158,17 @@ public final class SortSpace implements AutoCloseable {
     return ByteBuffer.wrap(bytes, start, Math.min(end - start, MAX_TRANSFER_SIZE));
   }
 
-  private synchronized FileChannel getFile() throws IOException {
+  private SpillFile takeFile() throws IOException {
+    SpillFile file = idleFiles.poll();
     if (file == null) {
       file =
-          FileChannel.open(
-              Files.createTempFile(directory, "syncline-sort-", ".tmp"),
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE);
+          new SpillFile(
+              FileChannel.open(
+                  Files.createTempFile(directory, "syncline-sort-", ".tmp"),
+                  StandardOpenOption.READ,
+                  StandardOpenOption.WRITE,
+                  StandardOpenOption.DELETE_ON_CLOSE));
+      files.add(file);
     }
     return file;
   }
@@ -148,12 +177,12 @@ public final class SortSpace implements AutoCloseable {
     return new PageWriteAbortedException("cannot sort in a temporary file in " + directory, cause);
   }
 
-  /** Deletes the file. */
+  /** Deletes the files. */
   @Override
-  public synchronized void close() {
+  public void close() {
     try {
-      if (file != null) {
-        file.close();
+      for (SpillFile file : files) {
+        file.channel.close();
       }
     } catch (IOException e) {
       throw createError(e);
