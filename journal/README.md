@@ -48,6 +48,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | [Collection](collection.md) | How can old timestamps be deleted while edits of any age still merge? |
 | [Merge speed](merge-speed.md) | Where does a merge through SQL spend its time? |
 | [Page writer](page-writer.md), [its CPU and memory](page-writer-cpu.md) | How are B-tree pages written to SQLite's WAL safely and quickly? |
+| [Streaming page writer](streaming-page-writer.md) | How are any number of rows written in one commit, beside saves and with a fixed heap? |
 | [Page merge](page-merge.md) | How does a merge use the page writer while applications edit the same rows? |
 | [Merge pipeline](merge-pipeline.md), [pull pipeline](pull-pipeline.md) | What happens between the first byte and the commit, and what overlaps? |
 | [Write scheduling](write-scheduling.md), and the earlier [merge pacing](merge-pacing.md) | How does sync share the write lock with applications? |
