@@ -75,14 +75,33 @@ A logged edit should show within 150 s, so the period stays near 120 s. A pause 
 
 ## Measurements
 
-`bench merge` on two cores of a machine with a load average near 100, which doubles CPU times. Each line is one run, with one save a second.
+`bench merge` on two cores of a machine with a load average near 100. Each line is one run, with one save a second. The pass had a profiler attached.
 
 | 60 million edits | Seconds | CPU seconds | Written, GB | Memory, MB | Slowest save, ms |
 |---|---|---|---|---|---|
 | Planner | 874 | 1,451 | 262 | 493 | 267 |
 | Pass | 56 | 103 | 15.1 | 596 | 159 |
 
-The planner plans a table again after each save to it, so saves triple its writes.
+The planner wrote 83 GB without saves. It plans a table again after each save to it, which probably explains the difference.
+The pass misses its targets of 50 s and 12 GB. By the profile's shares of `pwrite`, the WAL, the checkpoint and the sort of the changes take 3 GB each, and the page writer's temporary files 6 GB (E).
+
+| 540,000 edits in a cold JVM with C1 only, on tmpfs, alternating | Seconds | CPU seconds |
+|---|---|---|
+| Planner | 3.66, 3.55, 4.79 | 5.7, 6.2, 8.3 |
+| Pass | 3.94, 4.44, 4.44 | 6.3, 7.4, 7.5 |
+
+So the pass is probably a tenth slower on the main job's critical path, which has to change before it becomes the default.
+
+A local storm with the pass (2 depots, 100 laptops, scale 0.05, one depot killed) ended with equal contents. Its slowest save took 6.2 s at a load average of 125, which is unexplained.
+
+One storm of 12 depots with the pass ended with equal digests. A depot wrote 49 GB and a laptop 39 GB, well above the estimates for pacing.
+At p99 a save was logged after 10 s and visible after 25 s, so the targets of 3 s and 10 s are still missed.
+
+## A scan of the row clocks after each large merge
+
+In a storm with the planner, a laptop's replica thread was busy for 12 to 20 s after each large merge, without writing. No stack was recorded. The code has one candidate: after a concurrent DELETE,
+`ConcurrentDeletes` decoded all row clocks of the table to find the INSERT that may have followed it. It now asks `MergedInserts` first, which reads the batches that were just merged. The gain is not measured.
+All row clocks are still read after a snapshot or a replay.
 
 ## What failed
 
@@ -100,4 +119,5 @@ The planner plans a table again after each save to it, so saves triple its write
 - One thread resolves a table, and a merge has at most eight.
 - A replay of the quarantine still takes steps of 500,000 edits, between which live edits merge.
 - An early merge that creates a duplicate changes the schema, and aborts the pass.
+- No test fills the disk during a pass, and the simulator and `check local` have not run with the pass.
 - A local trigger still sends the whole merge to the SQL writer.
