@@ -43,7 +43,14 @@ A new JVM adds about 2 s for compiling, slower code and collection, which gives 
 | No checkpoint starts between the migration and the merge | Not measured | In a storm's profile, that checkpoint took 0.7 CPU s of the merge's cores. It needs a gap of 0.5 s, which this machine seldom has |
 | The startup cache is trained on a migration that uses the page writer | Not measured | Loading classes and linking lambdas took 0.3 CPU s in all |
 
-RESULTS
+Together, in alternating runs at a load average of 90 to 140. The depot had the new first part in all of them, which favors 0.5.0.
+
+| Laptop | Seconds | CPU seconds | Over plain SQLite (4.9 to 6.2 s) | Memory, MB |
+|---|---|---|---|---|
+| 0.5.0 | 17.2, 16.5, 16.1 | 23.1, 24.3, 24.2 | 2.9, 2.7, 2.9 | 478 |
+| With these changes | 8.8, 8.5, 8.5 | 14.8, 13.9, 14.3 | 1.5, 1.4, 1.5 | 423 |
+
+On a quieter machine, before the last three changes, it took 6.9 and 6.6 s and 11.3 CPU s against a baseline of 5.5 s. **The target of 1.1 is missed.**
 
 ### Prefetch
 

@@ -30,7 +30,7 @@ Code without counters is never promoted. A compiler directive that excludes a me
 
 ## The handover
 
-The launcher selects C1 for a watcher whose `data.db` has 256 MiB. That JVM ends after the first part of a pull, or the first round, or the first failure. It leaves the depot paused and keeps pushing until the merge's checkpoint has ended,
+The launcher selects C1 for a watcher whose `data.db` has 256 MiB. That JVM ends after the first part of a pull, or the first complete round. It leaves the depot paused and keeps pushing until the merge's checkpoint has ended,
 because nothing would keep an application's save from copying those frames afterwards. The second JVM reconnects and continues the pull.
 
 The first version lost a SIGTERM that arrived after its last check, because the JVM's handler only queues a signal. That seemed a tiny window, but loading JNA lay inside it, and a test hit it at once.
@@ -39,8 +39,21 @@ The stop signals now get their default action 100 ms before that check.
 An initial heap of 480 MB saved 0.25 CPU s of full collections, and raised the memory from 420 to 530 MB. It was removed again, because the storm's virtual machines take 0.4 CPU s to touch that much fresh memory.
 More inlining in C1 cost 0.8 CPU s and gained nothing.
 
+## A watcher that has been offline
+
+The first version also handed over after a failed round, so that [the warm-up](cold-start.md#the-first-large-sync-of-a-watcher) would prepare optimized code. On two cores that was worse than a cold process:
+
+| From the connection until the backlog is queryable; load average 130 to 170, plain SQLite 5 to 6 s | Seconds | CPU seconds |
+|---|---|---|
+| Both compilers, after the warm-up | 11.9, 15.1 | 20.9, 21.2 |
+| **C1 only, after the warm-up** | 6.9; with other processes on its cores 9.0, 14.6 | 10.7, 11.1, 11.2 |
+| A new process with C1 only, from its start | 8.8, 8.5, 8.5 | 14.8, 13.9, 14.3 |
+
+C2 took another 3.8 CPU s during the round, so the synthetic backlog leaves much of the real one uncompiled. The first JVM now stays until a depot has answered.
+
 ## What remains
 
-- Windows has no `exec`, and the JDBC driver does not own its JVM. Both keep both compilers.
+- Windows has no `exec`, and the JDBC driver does not own its JVM. Both keep both compilers. With the JVM's default options the driver took 15.9 and 16.7 s, of which C2 used 9 to 10 CPU s.
+- A watcher whose first round was small has both compilers at its first large backlog, like the table's first row. Handing over only when more than a first part remains would serve it, at the price of C1 for comparisons and snapshots.
 - The rest of a long pull starts a few seconds later, and C1 compiles it again.
 - Under C1, a record's generated `equals` and a capturing lambda go through method handles, and cost 50 to 100 ns. Code that runs for each row should avoid both.

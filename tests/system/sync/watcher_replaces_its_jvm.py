@@ -26,7 +26,7 @@ def count_jar_descriptors(process: subprocess.Popen[bytes]) -> int:
 
 
 def start_watcher(fleet: Fleet) -> subprocess.Popen[bytes]:
-    with open(fleet.root / "watcher.log", "ab") as log_file:
+    with open(fleet.root / "watcher.log", "wb") as log_file:
         fleet.servers["watcher"] = subprocess.Popen(
             [fleet.launcher, "sync", "--watch", fleet.root / "a"],
             stdout=log_file,
@@ -70,10 +70,11 @@ def replace_jvm(fleet: Fleet, is_control: bool) -> None:
     watcher.wait(60)
     fleet.kill_server(HEADQUARTERS)
     watcher = start_watcher(fleet)
-    if not is_control:
-        wait_until(lambda: is_first_jvm(watcher), "the first JVM of the offline watcher started")
-    wait_until(lambda: not is_first_jvm(watcher), "the offline watcher replaced its JVM", 120)
-    check_equal(watcher.poll(), None, "the offline watcher's exit code")
+    wait_until(lambda: b"sync failed" in (fleet.root / "watcher.log").read_bytes(), "the offline watcher failed")
+    check_equal(is_first_jvm(watcher), not is_control, "whether the offline watcher has its first JVM")
+    fleet.start_server(HEADQUARTERS)
+    wait_until(lambda: not is_first_jvm(watcher), "the reconnected watcher replaced its JVM", 120)
+    check_equal(watcher.poll(), None, "the reconnected watcher's exit code")
 
 
 run_scenario(replace_jvm)
