@@ -329,7 +329,8 @@ class Upgrade:
         late_count = self.load.sequences["late"]
         self.run_command("sync", "late", "--depot", fleet.addresses["north"], expected_code=None)
         late_query = "SELECT count(*) FROM ledger WHERE author = 'late'"
-        wait_until(lambda: fleet.query_rows("north", late_query)[0][0] >= late_count, "north merges", TIMEOUT_S)
+        held_query = "SELECT 1 FROM syncline_quarantine WHERE reason = 'correction'"
+        wait_until(lambda: fleet.query_rows("north", held_query), "north holds the late edits", TIMEOUT_S)
         self.counts["uncorrected_transactions"] = late_count - fleet.query_rows("hq", late_query)[0][0]
         self.counts["unsent_edits"] = self.read_status("offline", "pending_edit_count")
         self.counts["held_edits"] = self.read_status("pinned", "quarantined_edit_count")
@@ -414,6 +415,7 @@ class Upgrade:
 
 
 def run_upgrade(fleet, _):
+    fleet.uses_barrier = False  # It would delay each save at a depot until the fleet is idle.
     upgrade = Upgrade(fleet)
     load = upgrade.load
     try:
