@@ -161,6 +161,7 @@ Start with [the plain SQLite replica](plain-sqlite-replica.md), [capture](captur
 | Fault checks of [corrections](fault-check-0.4.0.md), the [apply pipeline](fault-check-apply-pipeline.md) and the [speed changes](fault-check-speed.md) | Which promises held in recorded runs under faults, and on which commits? |
 | [Final fault check](fault-check-final.md) | Which runs finished on the final code of 0.4.0, and which failed? |
 | [Final fault check of 0.5.0](fault-check-0.5.0.md) | Which runs passed on its final code, and which failed? |
+| [Fault check of 0.6.0](fault-check-0.6.0.md) | Did the feed, the upgrade, restores and the watcher keep their promises under faults? |
 | [Acceptance testing](acceptance-testing.md) | What did use through the command line alone find? |
 | [Benchmark method](benchmark-method.md), and its faults in [aging](aged-benchmark-differs-from-depot.md) and [growth](growth-benchmark-holds-batches.md) | How do the benchmarks get their data, baseline and verdict? |
 | [The storm with default settings](storm-defaults.md) | What do the shipped commands do in a full storm, and how does a late laptop get its backlog first? |
