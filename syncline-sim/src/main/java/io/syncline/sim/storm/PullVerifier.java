@@ -57,8 +57,8 @@ final class PullVerifier {
     Range range =
         Range.create(
             streamId,
-            heads.getOffset(streamId),
-            headHashes.getOrDefault(streamId, Hash.ZERO),
+            encoded.getStartOffset(),
+            RangeCodec.decodeHash(encoded.getPreviousHash()),
             RangeCodec.decodeEntries(encoded.getEntries()),
             encoded.getSignature());
     ByteString signedContent = ByteString.copyFrom(range.encodeSignedContent());
@@ -67,16 +67,39 @@ final class PullVerifier {
             || view.findDepotKey(StreamIds.getDepotId(streamId))
                 .filter(key -> RangeCodec.isSignedBy(range, key))
                 .isPresent();
-    if (!isSigned || encoded.getStartOffset() != range.startOffset()) {
+    if (!isSigned || !isConsistentWithHead(range)) {
       throw new IllegalStateException(
           Text.format(
               "the range at stream=%s, startOffset=%d is no signed continuation of offset=%d",
-              StreamIds.formatStreamId(streamId), encoded.getStartOffset(), range.startOffset()));
+              StreamIds.formatStreamId(streamId), range.startOffset(), heads.getOffset(streamId)));
     }
     verifiedContents.add(signedContent);
-    heads.setOffset(streamId, range.getEndOffset());
-    headHashes.put(streamId, range.endHash());
-    range.entries().forEach(entry -> countEntry(streamId, entry));
+    if (range.getEndOffset() > heads.getOffset(streamId)) {
+      range.entries().stream()
+          .skip(heads.getOffset(streamId) - range.startOffset())
+          .forEach(entry -> countEntry(streamId, entry));
+      heads.setOffset(streamId, range.getEndOffset());
+      headHashes.put(streamId, range.endHash());
+    }
+  }
+
+  /** After a failover, a depot that was behind this client sends it entries that it has. */
+  private boolean isConsistentWithHead(Range range) {
+    long knownCount = heads.getOffset(range.streamId()) - range.startOffset();
+    if (knownCount < 0 || knownCount > range.entries().size()) {
+      return knownCount > 0;
+    }
+    Hash hash =
+        knownCount == 0
+            ? range.previousHash()
+            : Range.create(
+                    range.streamId(),
+                    range.startOffset(),
+                    range.previousHash(),
+                    range.entries().subList(0, (int) knownCount),
+                    ByteString.EMPTY)
+                .endHash();
+    return hash.equals(headHashes.getOrDefault(range.streamId(), Hash.ZERO));
   }
 
   private void countEntry(long streamId, Entry entry) {
