@@ -64,6 +64,33 @@ The laptops shared 18 with other tests, at the load shown, so the waits include 
 | Reviews on a second worker | 99 | 38, 73, 48 s | 147 CPU s, 13.9 GB |
 | Kept rows and the slice, with one yielding correction | 87 | 16, 24, 18 s | 96 CPU s, 12.4 GB |
 
+The second worker shortened no wait by itself, in a run at three times the load, and its searches wrote more. It matters once runs are short, because a review reads every sent correction.
+With the slice, the search for discarded values ended 81 s after the last laptop had migrated. About 5 s of each wait is the laptop's own migration.
+
+| Further runs with the slice | Load | Result |
+|---|---|---|
+| One laptop with 2,000 late edits, whose technician saves a job every 5 s | Over 130 | It migrated after 11 s, and the slowest save took 3.8 s |
+| The extraction file, while four test processes shared headquarters' cores | 137 | 43, 63 and 32 s; 91 CPU s. The search ended 132 s later, and wrote 21 GB |
+
+In one process, a sliced run of 20,000 edits on a million rows took 1.6 to 2.1 s and 2.3 to 3.0 CPU s once the JVM was warm, and the twelfth was no slower than the fourth. It wrote 430 MB.
+30% of the samples were checkpoints with an fsync, which `WalManager` ran after each merge into a disposable copy. Copies now bypass it; the gain of that alone was not measured, because the disk was saturated.
+A warm run of 2,000 edits still took 1.1 s and wrote 140 MB, mostly for the copy of the shadow.
+
+## Evidence that results are unchanged
+
+| Check | Result |
+|---|---|
+| `FastCorrectionTest`, 282 seeds | About 5,700 fast runs, 2,500 of them slices; none was reported as different |
+| The same test with four deliberate bugs: copied rows not deleted, no children of an edited parent, watched rows not guarded, uncorrected rows not merged | Each was detected in 16 seeds, by 1 to 7 of them, and each within the first 12 |
+| The JUnit tests of `planner.correction` with `verified_slices`, except those of the write pause, old applications, open bugs and uncorrected files | All pass |
+| The scripts of `corrections/` with the second worker | 111 hold, and 9 fail as their known issues say |
+| The scripts of `corrections/` and `migrations/` with `verified_slices` | All 111 of `corrections/` without a known issue hold. So do the 75 of `migrations/` that were run; the others were not |
+
+A fast run leaves to the review the sent edits that only a new write on the new schema affects, so the comparison tolerates such rows while a review is due. Two thirds of the seeds review before each run, and tolerate nothing.
+
+The test first required a further full run to change nothing. That failed in 3 of 160 seeds, and equally without the cache. All three had two pending files: once the run inserted a copied row that had been omitted, and twice the listed writes grew.
+So a review does not request every run that would change something. Their causes were not traced. The test now repeats the run with the cache first.
+
 ## Two bugs
 
 | Bug | Cause | Options |
@@ -73,7 +100,16 @@ The laptops shared 18 with other tests, at the load shown, so the waits include 
 
 A third site that has seen the row still removes it with the parent, and the row is archived. An exact answer needs each DELETE to name the last correction that its author had applied, which is a new format.
 
+`WritePauseTest` failed once on a loaded machine, because the pause's timeout ran on real time while the test simulated its clock. It now runs on the replica's clock.
+
 ## What remains
 
-- Each run still copies the shadow, and its scattered rows rewrite most pages of three files.
-- A laptop merges the migration's residual rows under the write lock, for about 5 s per million rows.
+| Subject | State |
+|---|---|
+| The default | The cache is off until every script of `corrections/` and `migrations/` has held with it. The plan of `migrate` should then print the obstacle that `SliceProof` names, and the manual the disk space of the kept rows |
+| The shadow in place | Each run still copies and fsyncs the shadow. In place, it needs WAL mode, a copy for each review, and changes to backups |
+| Bytes written | 16,000 scattered rows change most pages of a million-row table, in three files and through their WALs. 5 GB for 100 laptops needs fewer runs or kept rows that stay in memory |
+| The laptop | It merges the residual rows under the write lock, for about 5 s per million rows, and waits one more run for the other laptops' edits that it has applied. The ten minutes before a write pause remain |
+| The searches | Each experiment still copies the shadow and runs the whole file, which takes about 27 s for an extraction of a million rows |
+| Files without a slice | Rebuilds, DELETEs, totals, lookups by a UNIQUE column, and an UPDATE of a table with a trigger |
+| Not measured | 100 laptops, five million rows, the kept rows without the slice, and a storm with many depots |
