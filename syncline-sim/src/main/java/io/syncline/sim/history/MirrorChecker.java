@@ -4,14 +4,13 @@ import io.syncline.sim.feed.FeedMirror;
 import io.syncline.storage.Replica;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Keeps a mirror of most sites from their feeds, and compares it with their tables. */
 final class MirrorChecker {
   private static final String FEED_NAME = "mirror";
 
-  private final Map<ModeledSite, FeedMirror> mirrorsBySite = new IdentityHashMap<>();
+  private final IdentityHashMap<ModeledSite, FeedMirror> mirrorsBySite = new IdentityHashMap<>();
   private final HistoryLog log;
 
   MirrorChecker(HistoryLog log) {
