@@ -35,9 +35,10 @@ With 216 saves during a pass over 6 million rows, all three rebases together too
 |---|---|
 | "index does not match its table" after `REINDEX` | An entry moved to other overflow pages, and counted as a deletion and an insertion, although the plan had deleted it. It is now copied only if the plan has it |
 | "referenced twice" after a relocation | A page stayed marked as released when a client's tree took it |
+| "index does not match its table" beside SQLite 3.40 (seeds 5038 and 6152) | It encodes a REAL in an index differently, so rewriting an equal row replaced an entry that the plan had deleted. Such an entry now reverts its row. I had seen this case and judged it too rare to handle |
 | Out of memory with rows of 32 MiB on eight threads | Each sort held several copies. An operation above 64 kB is now stored once, and read by one task at a time if it is above 1.6 MB |
 
-The first two were aborts. No seed has produced a wrong row or a corrupt file.
+The first three were aborts. No seed has produced a wrong row or a corrupt file.
 
 ## The gap
 

@@ -119,8 +119,8 @@ final class PlannedTable {
     }
   }
 
-  /** Returns the key, as it is stored, of the row that has an entry of {@code index}. */
-  private List<Value> readKey(IndexLayout index, byte[] entry, EntryCursor cursor) {
+  /** Returns the key in {@link #rows} of the row that has an entry of {@code index}. */
+  SearchKey locateRow(IndexLayout index, byte[] entry) {
     RecordReader fields = new RecordReader(index.fieldSlots().length);
     fields.parseRecord(entry, 0, entry.length);
     List<Integer> entrySlots = Arrays.stream(index.fieldSlots()).boxed().toList();
@@ -135,6 +135,12 @@ final class PlannedTable {
     } else if (fields.getValue(entrySlots.size() - 1) instanceof Value.IntegerValue rowid) {
       key.setRowid(rowid.value());
     }
+    return key;
+  }
+
+  /** Returns the key, as it is stored, of the row that has an entry of {@code index}. */
+  private List<Value> readKey(IndexLayout index, byte[] entry, EntryCursor cursor) {
+    SearchKey key = locateRow(index, entry);
     if (layout.keyIndex == null) {
       return List.of(Value.ofInteger(key.getRowid()));
     }

@@ -8,6 +8,7 @@ import io.syncline.pages.btree.EntryResolver;
 import io.syncline.pages.btree.RecordBuilder;
 import io.syncline.pages.btree.RecordReader;
 import io.syncline.pages.btree.SearchKey;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,7 @@ final class TableRebase {
 
   private void revertRows() {
     table.rows.visitChanges(this::addChangedRow);
+    table.indexes.forEach(this::addRowsOfReplacedEntries);
     if (plannedRowids != null) {
       addOvertakenRows();
     }
@@ -133,6 +135,22 @@ final class TableRebase {
         rowWriter.addEdit(key, NO_OPERATION, 0);
       }
     }
+  }
+
+  /** SQLite versions encode some numbers differently, so an equal row can get another entry. */
+  private void addRowsOfReplacedEntries(IndexStream index) {
+    EntryCursor storedRows = table.rows.openSnapshotCursor();
+    index.tree.visitChanges(
+        (unused, oldEntry, newEntry) -> {
+          if (oldEntry != null && newEntry != null && !Arrays.equals(oldEntry, newEntry)) {
+            SearchKey rowKey = table.locateRow(index.layout, newEntry);
+            byte[] record = storedRows.findPayload(rowKey);
+            if (record == null) {
+              throw index.layout.createMismatchError();
+            }
+            addChangedRow(rowKey.getRowid(), null, record);
+          }
+        });
   }
 
   /** As in SQL, a new row's rowid exceeds all stored ones, so a client's insert can move it. */

@@ -12,6 +12,7 @@ import io.syncline.pages.sqlite.Database;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -67,6 +68,34 @@ class StreamLimitsTest extends LedgerTestBase {
       assertThat(transaction.getRestartCount()).isOne();
     }
     assertGeneration(1);
+  }
+
+  /**
+   * REINDEX of an edited definition stands in for a SQLite version that encodes reals otherwise.
+   */
+  @Test
+  void deletesRowWhoseIndexEntryClientEncodesDifferently() {
+    file.database.executeScript(
+        "CREATE TABLE t(v REAL); INSERT INTO t VALUES (2), (3); CREATE INDEX t_v ON t(v)");
+    String editIndex =
+        "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE INDEX t_v ON t(%s)'"
+            + " WHERE name = 't_v'; PRAGMA writable_schema = RESET;";
+    RowOperations deletion = new RowOperations("t", List.of("rowid"), List.of("v"));
+    deletion.operations.add(
+        new RowOperations.Operation(
+            RowOperations.Kind.DELETE, List.of(Value.ofInteger(1)), Map.of()));
+
+    try (PageWriter writer = createWriter(() -> {});
+        StreamTransaction transaction = writer.beginStreamTransaction(() -> {})) {
+      transaction.putRows(deletion);
+      client.runScript(
+          editIndex.replace("%s", "v * 1.0") + "REINDEX t_v;" + editIndex.replace("%s", "v"));
+      transaction.commit(() -> {});
+    }
+
+    LiveFile.checkIntegrity(file.database);
+    assertThat(file.database.queryLong("SELECT sum(v) FROM t INDEXED BY t_v WHERE v > 0"))
+        .isEqualTo(3);
   }
 
   /** Each hold of the lock writes 8 frames, and {@code onSync} runs after every second. */
