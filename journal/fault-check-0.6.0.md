@@ -34,6 +34,12 @@ And the default barrier slowed its load to about one save per second once a depo
 | A long reader keeps its snapshot, and blocks neither saves nor sync | Six merges of 120,000 rows of 900 bytes, one with a migration, beside a reader, 2,850 saves and a feed; the watcher was killed, terminated and paused | A | Held; the digests were equal |
 | An idle watcher fails over | Its depot was paused after 40 s without edits, once before a push and once before a pull | B | Held |
 | The [load's rules](../tests/system/generators/load/README.md#rules), with corrections and the driver | `run_load.py 603 --seconds 100 --depots 2 --devices 3 --corrections --jdbc l1,l2 --embedded l2 --add-faults pin,restore_depot,full_disk,cut,pause,terminate`: 28,772 edits, 36 faults, 590 corrected rows | A | No violation |
+| The same | `run_load.py 604 --seconds 100 --depots 2 --devices 3 --corrections --writer page --jdbc l1 --add-faults power,restore_depot,restore_device,second_watch`: 28,913 edits, 25 faults, 845 corrected rows | B | No violation |
+
+The fixes of the feed were checked again at a695afc2: both scripts, the migration scenario and four runs of `run_feed.py` held.
+They were `3 --rounds 3` twice, `3 --rounds 3 --faults corrupt,restore` and `4 --rounds 4 --faults acknowledge,kill_consumer,kill`.
+**In the first, one consumer got a reload of all tables with the reason `size_limit`, far below that limit.** Its mirror was correct, and its lines were not kept.
+The other three runs did not show it, and the cause is unknown. One guess is a read that stores its cursor after a recovery has restarted the feeds.
 
 Only the runs of `run_*.py` and the scripts of the finds can be repeated from the repository.
 
