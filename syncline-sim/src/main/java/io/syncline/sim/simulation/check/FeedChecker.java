@@ -8,7 +8,6 @@ import io.syncline.storage.feed.CatchUpState;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -21,7 +20,7 @@ public final class FeedChecker {
   private static final String FEED_NAME = "mirror";
   private static final double READ_PROBABILITY = 0.4;
 
-  private final Map<SimulatedSite, FeedMirror> mirrorsBySite = new IdentityHashMap<>();
+  private final IdentityHashMap<SimulatedSite, FeedMirror> mirrorsBySite = new IdentityHashMap<>();
   private final History history;
   private final RandomGenerator random;
 
