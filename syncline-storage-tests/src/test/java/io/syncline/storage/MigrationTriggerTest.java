@@ -20,6 +20,10 @@ class MigrationTriggerTest {
       """
       CREATE VIRTUAL TABLE local_text USING fts5(notes, code, label, content = job);
       INSERT INTO local_text(local_text) VALUES ('rebuild');""";
+
+  /** A migration may not index a REAL column. */
+  private static final String PUBLISHED_INDEX = INDEX.replace("code,", "code UNINDEXED,");
+
   private static final String TRIGGER =
       """
       CREATE TRIGGER local_update AFTER UPDATE ON job BEGIN
@@ -99,20 +103,20 @@ class MigrationTriggerTest {
         TRANSFORM + drop + rename + TRIGGER,
         TRANSFORM + drop,
         drop + TRIGGER + TRANSFORM,
-        drop + "DROP TABLE local_text;" + INDEX + TRIGGER + TRANSFORM);
+        drop + "DROP TABLE local_text;" + PUBLISHED_INDEX + TRIGGER + TRANSFORM);
   }
 
   @ParameterizedTest
   @MethodSource("streamTriggerChanges")
   void firesTriggerThatSameFileChanges(String sql) {
-    migrateBoth(INDEX + COLUMN_TRIGGER);
+    migrateBoth(PUBLISHED_INDEX + COLUMN_TRIGGER);
     migrateBoth(sql);
     checkFullTextIndex();
   }
 
   @Test
   void firesTriggerThatSameFileCreates() {
-    migrateBoth(INDEX + TRIGGER + TRANSFORM);
+    migrateBoth(PUBLISHED_INDEX + TRIGGER + TRANSFORM);
     checkFullTextIndex();
   }
 

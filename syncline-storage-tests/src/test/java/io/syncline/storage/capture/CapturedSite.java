@@ -13,11 +13,11 @@ import io.syncline.pages.sqlite.Statement;
 import io.syncline.planner.plan.MigrationPlanner;
 import io.syncline.storage.batch.PendingUpdates;
 import io.syncline.storage.batch.QuarantinedBatchStore;
-import io.syncline.storage.conflict.Conflicts;
 import io.syncline.storage.migration.ReplicaSchema;
 import io.syncline.storage.outbox.EditCursor;
 import io.syncline.storage.outbox.Outbox;
 import io.syncline.storage.outbox.UnsealedEdit;
+import io.syncline.storage.registry.ReplicaComponents;
 import io.syncline.storage.sqlite.Metadata;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -41,8 +41,8 @@ final class CapturedSite implements AutoCloseable {
     database = Database.create(directory.resolve("data.db"), clock);
 
     Outbox.createTables(database);
-    Conflicts.createTables(database);
     Metadata.createTables(database);
+    ReplicaComponents.ALL.forEach(component -> component.createTables(database));
     QuarantinedBatchStore.createTables(database);
     PendingUpdates.createTables(database);
     ReplicaSchema.createTables(database);
