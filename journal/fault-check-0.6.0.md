@@ -43,6 +43,19 @@ The other three runs did not show it, and the cause is unknown. One guess is a r
 
 Only the runs of `run_*.py` and the scripts of the finds can be repeated from the repository.
 
+## The changed tests
+
+A second reader compared the changed tests and checkers with those of 0.5.0, without running them.
+
+| Weaker | State |
+|---|---|
+| The generators in `load/` ran under the default barrier, so their faults met idle depots | They are timed scripts now. Runs above that did not turn the barrier off are weaker evidence, and were not repeated |
+| `PullVerifier` compared no hash for a range that ends below its head | It compares those at the ends of its last 32 ranges |
+| No script covered an idle driver of 0.3.0 or 0.4.0 during an upgrade | `upgrade_beside_previous_driver.py` does |
+| The simulator's exemption for skipped edits in regional fleets | [Open](regional-depots.md#what-remains) |
+
+The unchanged scripts were only sampled for triggers that the barrier removes.
+
 ## Not checked
 
 - A feed across a power loss or a `repair`, and `syncline_changes`.

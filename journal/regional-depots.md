@@ -99,6 +99,8 @@ Before the switch is removed:
 4. The staged catch-up waits for every unrevoked depot and starts again after a restart. Whether `migrate` waits or refuses meanwhile is not tested.
 5. A laptop that syncs only with a depot without its former partition keeps its own batches of that partition. Changing its subscription there discards its copies of other authors' batches of it.
 6. The simulator's migrations have no late edits, so no seed lets a confirmation overtake its correction.
+   Its exemption for skipped edits is also too wide, as a second reader found. `TransactionVisibilityChecker` excuses observations from before the skip, and `LostPartSkipper` skips an
+   author's awaited batch if any edit of that author is lost. It should excuse only later observations, and skip only a batch that no member stores.
 7. The pages for users: partitions, the runbook, the command line with `--allow-headquarters-only`, the guarantees and the changelog. The admin page's table of holders has not been viewed in a browser.
 
 For ten times the fleet:

@@ -13,9 +13,12 @@ import io.syncline.sync.protocol.RangeCodec;
 import io.syncline.sync.protocol.wire.CompressedRange;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -23,10 +26,15 @@ import java.util.stream.Stream;
  * and is signed by its depot, and together they have every offline edit of every author.
  */
 final class PullVerifier {
+  private static final int MAX_KEPT_HASH_COUNT = 32;
+
   private final StormPlan plan;
   private final Set<ByteString> verifiedContents;
   private final VersionVector heads = new VersionVector();
-  private final Map<Long, Hash> headHashes = new HashMap<>();
+
+  /** For each stream, the hash at the end of each of its latest ranges. */
+  private final Map<Long, NavigableMap<Long, Hash>> endHashesByStreamId = new HashMap<>();
+
   private final Map<Long, BatchHeader> headersByStreamId = new HashMap<>();
   private final Map<Integer, AuthorProgress> incompleteAuthors = new HashMap<>();
 
@@ -67,7 +75,7 @@ final class PullVerifier {
             || view.findDepotKey(StreamIds.getDepotId(streamId))
                 .filter(key -> RangeCodec.isSignedBy(range, key))
                 .isPresent();
-    if (!isSigned || !isConsistentWithHead(range)) {
+    if (!isSigned || !continuesChain(range)) {
       throw new IllegalStateException(
           Text.format(
               "the range at stream=%s, startOffset=%d is no signed continuation of offset=%d",
@@ -79,27 +87,43 @@ final class PullVerifier {
           .skip(heads.getOffset(streamId) - range.startOffset())
           .forEach(entry -> countEntry(streamId, entry));
       heads.setOffset(streamId, range.getEndOffset());
-      headHashes.put(streamId, range.endHash());
+      getEndHashes(streamId).put(range.getEndOffset(), range.endHash());
     }
   }
 
-  /** After a failover, a depot that was behind this client sends it entries that it has. */
-  private boolean isConsistentWithHead(Range range) {
-    long knownCount = heads.getOffset(range.streamId()) - range.startOffset();
-    if (knownCount < 0 || knownCount > range.entries().size()) {
-      return knownCount > 0;
+  /**
+   * After a failover, a depot that was behind this client sends it entries that it has. Such a
+   * range must have the known hash at each offset where an earlier range ended.
+   */
+  private boolean continuesChain(Range range) {
+    return range.startOffset() <= heads.getOffset(range.streamId())
+        && getEndHashes(range.streamId())
+            .subMap(range.startOffset(), true, range.getEndOffset(), true)
+            .entrySet()
+            .stream()
+            .allMatch(known -> computeHashAt(range, known.getKey()).equals(known.getValue()));
+  }
+
+  private static Hash computeHashAt(Range range, long offset) {
+    List<Entry> prefix = range.entries().subList(0, (int) (offset - range.startOffset()));
+    return prefix.isEmpty()
+        ? range.previousHash()
+        : Range.create(
+                range.streamId(),
+                range.startOffset(),
+                range.previousHash(),
+                prefix,
+                ByteString.EMPTY)
+            .endHash();
+  }
+
+  private NavigableMap<Long, Hash> getEndHashes(long streamId) {
+    NavigableMap<Long, Hash> hashes =
+        endHashesByStreamId.computeIfAbsent(streamId, id -> new TreeMap<>(Map.of(0L, Hash.ZERO)));
+    if (hashes.size() > MAX_KEPT_HASH_COUNT) {
+      hashes.pollFirstEntry();
     }
-    Hash hash =
-        knownCount == 0
-            ? range.previousHash()
-            : Range.create(
-                    range.streamId(),
-                    range.startOffset(),
-                    range.previousHash(),
-                    range.entries().subList(0, (int) knownCount),
-                    ByteString.EMPTY)
-                .endHash();
-    return hash.equals(headHashes.getOrDefault(range.streamId(), Hash.ZERO));
+    return hashes;
   }
 
   private void countEntry(long streamId, Entry entry) {
