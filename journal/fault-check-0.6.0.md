@@ -49,7 +49,7 @@ A second reader compared the changed tests and checkers with those of 0.5.0, wit
 
 | Weaker | State |
 |---|---|
-| The generators in `load/` ran under the default barrier, so their faults met idle depots | They are timed scripts now. Runs above that did not turn the barrier off are weaker evidence, and were not repeated |
+| `run_partitions.py`, `run_ties.py` and at first `run_upgrade.py` ran under the default barrier, so their faults met idle depots | They are timed scripts now. The first two upgrades above are weaker evidence, and the one with restores was not repeated |
 | `PullVerifier` compared no hash for a range that ends below its head | It compares those at the ends of its last 32 ranges |
 | No script covered an idle driver of 0.3.0 or 0.4.0 during an upgrade | `upgrade_beside_previous_driver.py` does |
 | The simulator's exemption for skipped edits in regional fleets | [Open](regional-depots.md#what-remains) |
