@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PullVerifierTest {
   private static final long STREAM_ID = 7;
   private static final int ORIGINAL_BYTE = 1;
-  private static final int FORKED_BYTE = 2;
 
   private final Set<ByteString> verifiedContents = new HashSet<>();
   private final PullVerifier verifier =
