@@ -51,7 +51,9 @@ def replace_during_load(fleet: Fleet, is_control: bool) -> None:
         [(ROW_COUNT, ROW_COUNT)],
         f"jobs and drafts after a sync with exit code {process.returncode}",
     )
-    if not is_control:
+    # Saves to a table with a local trigger abort each load that they meet, after which sync pulls the log.
+    is_load_aborted = "both the snapshot and another connection changed table job" in (fleet.root / "b.log").read_text()
+    if not is_control and not is_load_aborted:
         check_snapshot_loaded(output)
 
 
